@@ -8,4 +8,6 @@
 
 **Fix.** That answer proves that the commit has not been acknowledged, and ends the wait for that branch. It counts only for an old branch and within 2 s of the query, because the commit may be acknowledged during a pause of the process.
 
+[A later fix](skip-locked-misses-an-acknowledged-commit.md) removed the delay of unrelated statements altogether.
+
 **Test.** `test_commit_in_progress_does_not_delay_statements_after_a_takeover`.

@@ -12,7 +12,14 @@ If one finds fewer, the search repeats. Releasing the surplus after the merge wo
 With a subquery, a view, a volatile sort key or a join off the shard key, a pair cannot apply the `LIMIT`, and used to lock every matching row. The candidates now carry their keys, and the pairs lock the chosen ones.
 `OFFSET` adds to the `LIMIT`, and the query may be a CTE or an uncorrelated subquery. The search repeats only if fewer rows come back: comparing the keys would never end for an order with ties.
 
-**Still open.** A volatile condition runs after the rows are gathered, and could reject the locked rows in the last round. Such a query locks every row that meets its other conditions. So do a correlated one, and the second one of a statement.
+A query that cannot run alone (volatile, correlated, reading a CTE, one of several, or in a `CASE`) is *traced*: the origin runs the whole statement on the candidates, records the rows that leave each such query, and undoes that run.
+The pairs lock those rows, and the origin verifies that they are unchanged. A condition on the clock or `random()` keeps its result; evaluating it again would reject some of the locked rows in every round.
+
+`WHERE id IN (SELECT id ... SKIP LOCKED)` also read the whole table with shared locks, and so waited for the skipped rows. A use of the table whose primary key equals a claimed row's now reads only those rows.
+
+**Still open.** Every matching row is locked if a routine in the condition writes, gives another result the second time or belongs to a cursor, or if a volatile function elsewhere could change which queries run.
+Ignoring a routine's second result would return rows that it has refused, and evaluating it only for the locked rows would lose its writes for the others.
+Any other use of the table takes the shared locks of `SERIALIZABLE`, as on one pair.
 
 **Cost.** One more round trip for such a query.
 

@@ -157,7 +157,7 @@ void BranchSession::handle_reply(ReplyStatus status, std::string_view payload) {
     }
     return report_end(std::move(end_payload));
   }
-  is_replaceable_ = false;
+  is_replaceable_ = is_request_sampled_ = false;
   ReplyUse use = ReplyUse::kReported;
   if (!queue_.empty()) {
     use = queue_.front().use;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "client/pair_client.h"
@@ -104,6 +105,11 @@ class BranchSession final : public LoginHook, private SessionObserver {
       queue_.back().use = ReplyUse::kDropped;
   }
 
+  // Returns whether the present request was already unanswered at the previous call.
+  [[nodiscard]] bool sample_slow_request() {
+    return std::exchange(is_request_sampled_, has_request()) && has_request();
+  }
+
   // See session_image.cpp, which must cover every member.
   [[nodiscard]] BranchImage make_image(const ProfilePointer& connection_profile) const;
   void restore_image(const BranchImage& image, const ProfilePointer& connection_profile);
@@ -146,6 +152,7 @@ class BranchSession final : public LoginHook, private SessionObserver {
   PairIndex pair_;
   bool is_replaceable_ = false;
   bool is_next_request_cancelled_ = false;
+  bool is_request_sampled_ = false;
   std::uint8_t refused_sponsor_count_ = 0;
   BranchLogin& login_;
   BranchObserver* observer_ = nullptr;

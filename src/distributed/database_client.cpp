@@ -44,6 +44,7 @@ void DatabaseClient::forget_pair(const PairClient& client) {
   const auto entry = std::ranges::find(pairs_, &client, &DatabasePair::client);
   if (entry == pairs_.end()) return;
   entry->client = nullptr;
+  relay_.expire_requests(TimePoint::max());
   const auto pair = static_cast<PairIndex>(entry - pairs_.begin());
   for (auto& [credentials, pool] : pools_) pool.idle_sessions.erase(pair);
   absl::erase_if(notifying_sessions_,
@@ -147,6 +148,7 @@ void DatabaseClient::handle_branch_reply(BranchSession& branch, ReplyStatus stat
 }
 
 bool DatabaseClient::close_idle_sessions() {
+  relay_.expire_requests(TimePoint::max());
   close_sessions_released_before(TimePoint::max());
   return notifying_sessions_.empty();
 }
@@ -177,9 +179,23 @@ void DatabaseClient::leave_removed_pairs() {
   for (BranchSession* session : sessions) session->get_observer().handle_pair_removal(*session);
 }
 
+// A slow request may be waiting for a branch in doubt.
+void DatabaseClient::offer_relay() {
+  relay_.expire_requests(loop_.get_time() - kVoteTimeout);
+  std::map<PairIndex, BranchLogin*> logins_by_pair;
+  for (auto& [credentials, pool] : pools_) {
+    for (BranchSession& session : pool.open_sessions) {
+      if (session.sample_slow_request() && is_pair_active(session.get_pair()))
+        logins_by_pair[session.get_pair()] = &pool;
+    }
+  }
+  for (const auto& [pair, login] : logins_by_pair) relay_.send_offer(pair, *login);
+}
+
 void DatabaseClient::expire_unused() {
   expiry_timer_.start_after(kMaintenanceInterval);
   leave_removed_pairs();
+  offer_relay();
   close_sessions_released_before(loop_.get_time() - kMaxIdleTime);
   absl::erase_if(profiles_by_signature_, [](const auto& entry) { return entry.second.expired(); });
 }

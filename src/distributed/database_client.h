@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "distributed/branch_session.h"
+#include "distributed/decision_relay.h"
 
 namespace holdfast {
 
@@ -90,6 +91,7 @@ class DatabaseClient final : private BranchObserver {
   void close_sessions_released_before(TimePoint time);
   void expire_unused();
   void leave_removed_pairs();
+  void offer_relay();
 
   EventLoop& loop_;
   std::vector<DatabasePair> pairs_;
@@ -98,6 +100,7 @@ class DatabaseClient final : private BranchObserver {
   std::map<BranchCredentials, LoginPool> pools_;
   absl::flat_hash_map<const BranchSession*, NotifyingSession> notifying_sessions_;
   absl::flat_hash_map<std::string, std::weak_ptr<const SessionProfile>> profiles_by_signature_;
+  DecisionRelay relay_{*this};
   Timer expiry_timer_{loop_, [this] { expire_unused(); }};
 };
 

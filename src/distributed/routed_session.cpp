@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "common/check.h"
@@ -16,13 +17,29 @@ using ReplyUse = BranchSession::ReplyUse;
 
 // A driver may send BEGIN and a SET in the request of the first statement.
 constexpr int kMaxInspectedMessageCount = 12;
+// Added to an IdleTimeout, so that the pair normally ends its session first.
+constexpr Duration kIdleTimeoutMargin = std::chrono::seconds(1);
+constexpr auto kWriteCommands =
+    std::to_array<std::string_view>({"BEGIN", "INSERT", "UPDATE", "DELETE", "MERGE"});
 
-// Returns whether `output` tells the application anything that a statement has read.
+bool is_call_with_mode(const Directive& directive, std::initializer_list<CallMode> modes) {
+  const auto* call = std::get_if<BranchCall>(&directive);
+  return call != nullptr && std::ranges::count(modes, call->mode) > 0;
+}
+
+// Returns whether `output` tells the application anything that a statement has read. The row count
+// of a write does not count while its transaction is open, because the commit is checked.
 bool has_statement_result(std::string_view output) {
   using enum postgres::BackendType;
+  bool has_row_count = false;
   while (!output.empty()) {
-    const postgres::BackendType type = postgres::take_backend_message(output).type;
-    if (type == kDataRow || type == kCopyData || type == kCommandComplete) return true;
+    const auto [type, body] = postgres::take_backend_message(output);
+    const auto is_tag_of = [&](std::string_view command) { return body.starts_with(command); };
+    if (type == kDataRow || type == kCopyData ||
+        (type == kReadyForQuery && has_row_count && body == "I") ||
+        (type == kCommandComplete && std::ranges::none_of(kWriteCommands, is_tag_of)))
+      return true;
+    has_row_count |= type == kCommandComplete;
   }
   return false;
 }
@@ -55,6 +72,7 @@ void RoutedSession::close_session() {
   active_ = nullptr;
   has_request_ = false;
   call_.reset();
+  if (idle_timer_) idle_timer_->cancel();
 }
 
 void RoutedSession::detach_session() {
@@ -70,6 +88,7 @@ void RoutedSession::send_request(std::string_view payload) {
   is_cancelled_ = std::exchange(is_next_request_cancelled_, false);
   request_size_ = payload.size();
   request_number_ = get_successor(request_number_);
+  if (std::exchange(idle_timeout_, {}) != Duration::zero()) idle_timer_.reset();
   // A session that ended during the previous request reports that now.
   if (const auto ended = std::ranges::find_if(branches_, &BranchSession::has_ended);
       ended != branches_.end()) {
@@ -209,6 +228,7 @@ void RoutedSession::dispatch_branch_reply(BranchSession& branch, ReplyStatus sta
   if (call_ && std::ranges::count(call_->unanswered_pairs, branch.get_pair()) > 0) {
     handle_call_reply(branch, status, payload);
   } else if (status != ReplyStatus::kSessionEnded) {
+    if (is_cancelled_ && ends_cancel(payload)) is_cancelled_ = false;
     handle_active_reply(status, payload);
   } else if (!call_ && !redirect_ && (&branch == active_ || !has_request_)) {
     // Otherwise the request may still commit. The session reports its end again at its next use.
@@ -221,26 +241,64 @@ void RoutedSession::handle_active_reply(ReplyStatus status, std::string_view pay
   directives.clear();
   std::string buffer;
   const std::string_view output = split_directives(payload, directives, buffer);
-  if (is_cancelled_ && ends_cancel(output)) is_cancelled_ = false;
-  for (Directive& directive : directives) {
-    const auto* call = std::get_if<BranchCall>(&directive);
-    if (call == nullptr || call->mode != CallMode::kCheckBeforeReply ||
-        (!call_ && has_statement_result(output)))
-      apply_directive(directive);
-  }
+  const std::string later_directives = postpone_directives(directives, output);
+  for (Directive& directive : directives) apply_directive(directive);
   if (redirect_) status = ReplyStatus::kPartial;
   if (call_ && call_->holds_reply()) {
     call_->held_status = status;
     call_->held_output = output;
+    call_->held_output += later_directives;
     return;
   }
   deliver_reply(status, output);
 }
 
+// One call is awaited at a time. The check follows a rollback, which must not wait for the first
+// pair, and precedes work that the results need not wait for. A commit has had that pair's vote.
+std::string RoutedSession::postpone_directives(std::vector<Directive>& directives,
+                                               std::string_view output) {
+  using enum CallMode;
+  const auto has_call = [&](std::initializer_list<CallMode> modes) {
+    return std::ranges::any_of(
+        directives, [&](const Directive& entry) { return is_call_with_mode(entry, modes); });
+  };
+  std::string postponed;
+  const auto remove_calls = [&](std::initializer_list<CallMode> modes, std::string* target) {
+    std::erase_if(directives, [&](const Directive& entry) {
+      if (!is_call_with_mode(entry, modes)) return false;
+      if (target != nullptr) append_directive(*target, entry);
+      return true;
+    });
+  };
+  if (!has_call({kCheckBeforeReply})) return postponed;
+  if (!has_statement_result(output) || has_call({kNotificationBeforeReply, kDecisionBeforeReply})) {
+    remove_calls({kCheckBeforeReply}, nullptr);
+  } else if (has_call({kReleaseBeforeReply})) {
+    remove_calls({kCheckBeforeReply}, &postponed);
+  } else {
+    remove_calls({kAwaited, kVote}, &postponed);
+  }
+  return postponed;
+}
+
 void RoutedSession::deliver_reply(ReplyStatus status, std::string_view output) {
   if (status == ReplyStatus::kPartial && output.empty()) return continue_request();
   has_request_ = false;
+  start_idle_timer();
   observer_.handle_reply(status, output);
+}
+
+void RoutedSession::start_idle_timer() {
+  if (idle_timeout_ == Duration::zero()) return;
+  idle_timer_ = std::make_unique<Timer>(database_.get_loop(), [this] {
+    std::string payload;
+    postgres::append_error(payload,
+                           {sqlstate::kIdleInTransactionSessionTimeout,
+                            "terminating connection due to idle-in-transaction timeout"},
+                           postgres::Severity::kFatal);
+    run_observed_change([&] { report_end(payload); });
+  });
+  idle_timer_->start_after(idle_timeout_ + kIdleTimeoutMargin);
 }
 
 void RoutedSession::report_end(std::string_view payload) {
@@ -262,13 +320,16 @@ void RoutedSession::apply_directive(Directive& directive) {
                            if (!notice.context.empty()) context_ = notice.context;
                          },
                          [this](Redirect& redirect) {
+                           is_movable_ = false;
                            if (redirect.shards)
                              database_.learn_owner({*redirect.shards, redirect.pair});
                            redirect_ = std::make_unique<PendingRedirect>(PendingRedirect{
                                redirect.pair, redirect.keeps_session, std::string(redirect.context),
                                std::string(redirect.messages)});
                          },
-                         [this](BranchCall& call) { start_call(call); }, [](auto&) {}};
+                         [this](BranchCall& call) { start_call(call); },
+                         [this](IdleTimeout& notice) { idle_timeout_ = notice.timeout; },
+                         [](auto&) {}};
   std::visit(apply, directive);
 }
 
@@ -362,7 +423,7 @@ void RoutedSession::drop_call_replies() {
 void RoutedSession::finish_call() {
   if (call_->holds_reply()) {
     const std::unique_ptr<PendingCall> call = std::move(call_);
-    deliver_reply(call->held_status, call->held_output);
+    handle_active_reply(call->held_status, call->held_output);
   } else if (has_request_) {
     continue_request();
   }

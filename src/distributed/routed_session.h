@@ -95,7 +95,7 @@ class RoutedSession final : private BranchObserver {
     std::vector<PairIndex> unanswered_pairs;
     std::map<PairIndex, TimePoint> outage_start_times;  // Of the unanswered pairs.
     Timer timer;
-    // The reply that waits for the notification.
+    // The reply that waits for the call, with the directives that follow it.
     ReplyStatus held_status{};
     std::string held_output;
   };
@@ -110,7 +110,11 @@ class RoutedSession final : private BranchObserver {
   void dispatch_branch_reply(BranchSession& branch, ReplyStatus status, std::string_view payload);
   void record_change() { change_ = std::max(change_, Change::kProgress); }
   void handle_active_reply(ReplyStatus status, std::string_view payload);
+  // Returns the directives that must wait for the call of a remaining one, encoded.
+  static std::string postpone_directives(std::vector<Directive>& directives,
+                                         std::string_view output);
   void apply_directive(Directive& directive);
+  void start_idle_timer();
   void start_call(const BranchCall& call);
   void handle_call_reply(BranchSession& branch, ReplyStatus status, std::string_view payload);
   void handle_call_timer();
@@ -153,6 +157,8 @@ class RoutedSession final : private BranchObserver {
   std::unique_ptr<BranchSession> sponsor_;
   std::unique_ptr<PendingRedirect> redirect_;
   std::unique_ptr<PendingCall> call_;
+  Duration idle_timeout_{};  // Of the latest reply's IdleTimeout. Zero: none.
+  std::unique_ptr<Timer> idle_timer_;
 };
 
 }  // namespace holdfast

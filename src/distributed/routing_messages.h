@@ -69,7 +69,10 @@ struct ResultsInput {
   std::vector<CallResult> results;
 };
 
-using RoutingInput = std::variant<AttachInput, WorkInput, ResultsInput>;
+// The gateway will deliver the calls of the reply; see decision_relay.h.
+struct RelayOffer {};
+
+using RoutingInput = std::variant<AttachInput, WorkInput, ResultsInput, RelayOffer>;
 
 // From a pair.
 
@@ -107,7 +110,7 @@ enum class CallMode : std::uint8_t {
   kDecisionBeforeReply,      // Likewise, except for a pair that has no primary for kVoteTimeout.
   kReleaseBeforeReply,       // Likewise, but at the latest after kReleaseTimeout.
   // The application gets the results in the reply only if the session that has its advisory locks
-  // still exists afterwards. It has no effect in a reply with another call that the gateway awaits.
+  // still exists afterwards. It has no effect in a reply that waits for the decision of a commit.
   kCheckBeforeReply,
 };
 
@@ -132,8 +135,14 @@ struct WorkAnswer {
   std::string_view bytes;  // Signed.
 };
 
-using Directive =
-    std::variant<LoginTicket, SessionProfile, MovableNotice, Redirect, BranchCall, WorkAnswer>;
+// The transaction has sessions on other pairs, and the sender ends it after being idle for
+// `timeout`. The gateway ends those sessions then, even if it never learns of that.
+struct IdleTimeout {
+  Duration timeout;
+};
+
+using Directive = std::variant<LoginTicket, SessionProfile, MovableNotice, Redirect, BranchCall,
+                               WorkAnswer, IdleTimeout>;
 
 void append_routing_input(std::string& output, const RoutingInput& input);
 void append_directive(std::string& output, const Directive& directive);

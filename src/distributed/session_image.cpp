@@ -61,6 +61,7 @@ struct ProgressImage {
   std::optional<BranchImage> sponsor;
   std::optional<RedirectImage> redirect;
   std::optional<CallImage> call;
+  Duration idle_timeout;
 };
 
 }  // namespace
@@ -123,6 +124,7 @@ void RoutedSession::append_progress_image(std::string& output) const {
                   call_->output_size, call_->unanswered_pairs,
                   call_->held_status, call_->held_output};
   }
+  image.idle_timeout = idle_timeout_;
   append_encoded(output, image);
 }
 
@@ -161,6 +163,8 @@ RoutedSession::RoutedSession(DatabaseClient& database, SessionObserver& observer
     call_->held_status = call->held_status;
     call_->held_output = call->held_output;
   }
+  idle_timeout_ = image.idle_timeout;
+  if (!has_request_) start_idle_timer();
   if (image.is_cancelled) cancel_request();
 }
 

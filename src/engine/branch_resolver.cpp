@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include "sql/distribution/shard_map_store.h"
 
@@ -17,8 +18,6 @@ constexpr Duration kErasureInterval = std::chrono::seconds(20);
 constexpr Duration kErasureDelay = std::chrono::seconds(2);
 constexpr Duration kWarningInterval = std::chrono::minutes(1);
 constexpr Duration kAnswerTimeout = std::chrono::seconds(1);
-// After a longer pause of this process, a commit that was in progress may have been acknowledged.
-constexpr Duration kAnswerValidity = 2 * kAnswerTimeout;
 constexpr Duration kRelayTimeout = std::chrono::milliseconds(700);
 constexpr std::size_t kMaxErasureCount = 65536;
 
@@ -39,6 +38,7 @@ BranchResolver::BranchResolver(TransactionManager& transactions, BranchServices&
       compactor_(transactions, options, membership),
       verifier_(transactions, options, membership) {
   services.has_resolver = true;
+  services.gate.reset_state(services.has_resolver);
   services.relay_outcome_query = [&scheduler = transactions.scheduler, &options,
                                   &membership](std::string_view bytes) {
     const auto query = decode_value<OutcomeQuery>(bytes);
@@ -50,12 +50,12 @@ BranchResolver::BranchResolver(TransactionManager& transactions, BranchServices&
 
 BranchResolver::~BranchResolver() {
   services_.has_resolver = false;
+  services_.gate.reset_state(services_.has_resolver);
   services_.relay_outcome_query = nullptr;
 }
 
 void BranchResolver::count_gate_ticks() {
-  for (services_.gate.reset_ticks();;
-       transactions_.scheduler.sleep_for(BranchGate::kTickInterval)) {
+  for (;; transactions_.scheduler.sleep_for(sql::BranchGate::kTickInterval)) {
     services_.gate.count_tick(transactions_.versions.get_prepared_transactions(),
                               transactions_.scheduler.get_loop());
   }
@@ -83,6 +83,7 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
   }
   EventLoop& loop = transactions_.scheduler.get_loop();
   const TimePoint query_time = loop.get_time();
+  std::vector<std::tuple<std::string, Decision, WallTime>> decisions;
   for (const auto& [pair, answer] : ask_coordinators(queries)) {
     auto [statuses, timestamp] =
         decode_value<std::pair<std::vector<TransactionStatus>, WallTime>>(answer);
@@ -91,10 +92,7 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
       const std::string name =
           std::get<OutcomeQuery>(queries[pair]).references[index].format_name();
       const TimePoint now = loop.get_time();
-      if (statuses[index] == TransactionStatus::kInProgress && now < query_time + kAnswerValidity) {
-        services_.gate.exempt_branch(transactions_.versions.get_prepared_transactions(), name,
-                                     loop.get_wall_time());
-      }
+      services_.gate.record_status(name, statuses[index], query_time);
       if (statuses[index] == TransactionStatus::kUnknown && options_.logger &&
           now >= next_warning_time_) {
         next_warning_time_ = now + kWarningInterval;
@@ -105,11 +103,14 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
       }
       const bool is_committed = statuses[index] == TransactionStatus::kCommitted;
       if (!is_committed && statuses[index] != TransactionStatus::kAborted) continue;
-      const FinishWork work{name, is_committed ? Decision::kCommit : Decision::kRollback,
-                            timestamp};
-      // Without a standby, this pair can finish none of them.
-      if (resolution_peers_.send_work({{own_pair_, work}}, kVoteTimeout).empty()) return;
+      decisions.emplace_back(name, is_committed ? Decision::kCommit : Decision::kRollback,
+                             timestamp);
     }
+  }
+  for (const auto& [name, decision, timestamp] : decisions) {
+    const FinishWork work{name, decision, timestamp};
+    // Without a standby, this pair can finish none of them.
+    if (resolution_peers_.send_work({{own_pair_, work}}, kVoteTimeout).empty()) return;
   }
 }
 

@@ -17,6 +17,8 @@ constexpr Duration kConfirmationInterval = std::chrono::milliseconds(2);
 constexpr Duration kMinWaitTime = std::chrono::milliseconds(5);
 constexpr Duration kMinLongWaitTime = std::chrono::seconds(1);
 constexpr Duration kLongWaitReportInterval = std::chrono::milliseconds(250);
+// The turns of two primaries must overlap for a few reports, although their clocks differ.
+constexpr Duration kRotationInterval = std::chrono::seconds(3);
 constexpr Duration kAnswerTimeout = std::chrono::seconds(1);
 // While pairs report to different receivers, nobody sees their cycles. So a pair that alone missed
 // an answer returns soon, and the delay grows only if the preferred pair keeps failing.
@@ -83,8 +85,10 @@ void WaitReporter::collect_waits() {
   origins_.clear();
   if (preferred_index_ >= membership_.pair_ids.size()) return;
   const LockState& locks = transactions_.locks.get_state();
-  const TimePoint cutoff_time = transactions_.scheduler.get_loop().get_time() -
-                                (preferred_index_ == 0 ? kMinWaitTime : kMinLongWaitTime);
+  const TimePoint cutoff_time =
+      transactions_.scheduler.get_loop().get_time() - (preferred_index_ == 0 ? kMinWaitTime
+                                                       : is_rotating()       ? kRotationInterval
+                                                                             : kMinLongWaitTime);
   for (const SessionId session_id : locks.list_waiting_sessions()) {
     const Waiter* waiter = locks.find_waiter(session_id);
     if (waiter == nullptr || waiter->enqueue_time > cutoff_time) continue;
@@ -149,6 +153,11 @@ void WaitReporter::follow_waits(const Waiter& start, const TransactionRank& rank
 bool WaitReporter::send_report() {
   EventLoop& loop = transactions_.scheduler.get_loop();
   if (loop.get_time() >= receiver_reset_time_) receiver_index_ = preferred_index_;
+  if (is_rotating()) {
+    const auto turn =
+        static_cast<std::size_t>(loop.get_wall_time().time_since_epoch() / kRotationInterval);
+    receiver_index_ = preferred_index_ + turn % (membership_.pair_ids.size() - preferred_index_);
+  }
   const auto answers =
       peers_.send_work({{static_cast<PairIndex>(receiver_index_), report_}}, kAnswerTimeout);
   if (answers.empty()) {

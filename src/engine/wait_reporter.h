@@ -15,10 +15,11 @@ namespace holdfast {
 // nothing.
 //
 // The pairs of a cycle may disagree on which pairs answer. So a primary has kCount reporters with
-// different preferences, of which all but the first report only long waits.
+// different preferences, of which all but the first report only long waits. The last one visits
+// each of the further pairs in turn, which the wall clock selects alike on every primary.
 class WaitReporter {
  public:
-  static constexpr std::size_t kCount = 3;
+  static constexpr std::size_t kCount = 4;
 
   // The arguments must outlive the object.
   WaitReporter(TransactionManager& transactions, const SessionTable& sessions, Random& random,
@@ -37,6 +38,7 @@ class WaitReporter {
     std::optional<LocalWait> queue_wait;
   };
 
+  [[nodiscard]] bool is_rotating() const { return preferred_index_ == kCount - 1; }
   void report_periodically();
   [[nodiscard]] TransactionRank find_rank(SessionId session_id) const;
   void collect_waits();

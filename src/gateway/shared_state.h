@@ -138,7 +138,7 @@ enum class ReleasePhase : std::uint8_t {
 // Zero is the initial value of every field, and pages are allocated on first use.
 struct SharedGatewayState {
   // Increment it with any change of the structs above. An upgrade across it is refused.
-  static constexpr std::uint32_t kFormatVersion = 5;
+  static constexpr std::uint32_t kFormatVersion = 6;
   static constexpr std::size_t kSlotCount = std::size_t{1} << 20;
   static constexpr std::size_t kBlockCount = std::size_t{1} << 18;
 

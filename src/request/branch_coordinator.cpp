@@ -8,6 +8,7 @@
 #include "request/operation_list.h"
 #include "request/portable_state.h"
 #include "request/script_window.h"
+#include "request/session_changes.h"
 #include "request/transaction_block.h"
 #include "txn/shard_lock.h"
 
@@ -18,26 +19,25 @@ using AddressedOperation = sql::DistributionContext::AddressedOperation;
 
 constexpr std::size_t kMessageOverheadSize = 64;
 
-[[noreturn]] void throw_branch_error(PairIndex pair, const postgres::ErrorFields& fields) {
+SqlError make_branch_error(PairIndex pair, const postgres::ErrorFields& fields) {
   // The branch may be prepared, but this transaction has not committed, and now never will.
   if (fields.severity == "FATAL") {
-    throw SqlException(
-        {.sqlstate = sqlstate::kTransactionRollback,
-         .message = fmt::format("transaction lost its session on pair {} of the database",
-                                to_integer(pair) + 1),
-         .detail = fmt::format("The session ended with SQLSTATE {}: {}.", fields.sqlstate,
-                               fields.message),
-         .hint = "Check the status of the pair, then retry the transaction."});
+    return {.sqlstate = sqlstate::kTransactionRollback,
+            .message = fmt::format("transaction lost its session on pair {} of the database",
+                                   to_integer(pair) + 1),
+            .detail = fmt::format("The session ended with SQLSTATE {}: {}.", fields.sqlstate,
+                                  fields.message),
+            .hint = "Check the status of the pair, then retry the transaction."};
   }
-  throw SqlException({.sqlstate = {fields.sqlstate},
-                      .message = std::string(fields.message),
-                      .detail = std::string(fields.detail),
-                      .hint = std::string(fields.hint),
-                      .context = std::string(fields.context),
-                      .schema_name = std::string(fields.schema_name),
-                      .table_name = std::string(fields.table_name),
-                      .column_name = std::string(fields.column_name),
-                      .constraint_name = std::string(fields.constraint_name)});
+  return {.sqlstate = {fields.sqlstate},
+          .message = std::string(fields.message),
+          .detail = std::string(fields.detail),
+          .hint = std::string(fields.hint),
+          .context = std::string(fields.context),
+          .schema_name = std::string(fields.schema_name),
+          .table_name = std::string(fields.table_name),
+          .column_name = std::string(fields.column_name),
+          .constraint_name = std::string(fields.constraint_name)};
 }
 
 // No snapshot of all pairs pauses a removed pair, so a commit point there must precede the removal.
@@ -62,6 +62,7 @@ bool changes_catalog(const AddressedOperation& entry) {
 }
 
 bool may_write(const AddressedOperation& entry) {
+  if (std::holds_alternative<sql::PausedScan>(entry.operation)) return false;
   const auto* statement = std::get_if<sql::RepeatedStatement>(&entry.operation);
   return statement == nullptr || statement->kind != sql::RepeatedStatement::Kind::kRead;
 }
@@ -289,7 +290,7 @@ void BranchCoordinator::request_votes() {
   append_call(std::move(call), work);
 }
 
-std::vector<std::string_view> BranchCoordinator::read_answers() {
+BranchCoordinator::CallOutcome BranchCoordinator::read_results() {
   std::string_view payload = *session_.call_results;
   const auto input = decode_routing_input(postgres::take_frontend_message(payload).body);
   const auto* results = std::get_if<ResultsInput>(&input);
@@ -306,10 +307,7 @@ std::vector<std::string_view> BranchCoordinator::read_answers() {
         first_error = first_error.value_or(std::pair(pair, body));
         if (calls == AwaitedCalls::kRows) edit_branch(pair).needs_prepare = true;
       }
-      // Every pair would repeat the notices of DDL.
-      if (type == postgres::BackendType::kNoticeResponse &&
-          (calls != AwaitedCalls::kOperations || !session_.routing->has_ddl))
-        forward_notice(session_, body);
+      if (type == postgres::BackendType::kNoticeResponse) forward_notice(session_, body);
       const auto answer = type == kDirectiveType ? decode_work_answer(body) : std::nullopt;
       if (!answer) continue;
       answers.push_back(make_signer(session_).verify_message(SignedKind::kAnswer, *answer));
@@ -318,9 +316,29 @@ std::vector<std::string_view> BranchCoordinator::read_answers() {
         edit_branch(pair).needs_prepare = true;
     }
   }
-  if (first_error)
-    throw_branch_error(first_error->first, postgres::decode_error(first_error->second));
-  return answers;
+  if (!first_error) return {std::move(answers)};
+  return {std::move(answers),
+          make_branch_error(first_error->first, postgres::decode_error(first_error->second))};
+}
+
+void BranchCoordinator::report_voter_state() {
+  update_lock_owner_id();
+  append_work_answer(
+      session_,
+      VoteAnswer(VoterState{session_.distribution->get_own_pair(), has_session_state(session_),
+                            session_.routing->lock_owner_id, *session_.sequences}));
+}
+
+void BranchCoordinator::apply_voter_states(std::span<const std::string_view> answers) {
+  const SequenceValues sent_sequences = *session_.sequences;
+  for (const std::string_view bytes : answers) {
+    const auto answer = decode_value<VoteAnswer>(bytes);
+    const auto* state = std::get_if<VoterState>(&answer);
+    if (state == nullptr) continue;
+    edit_branch(state->pair).has_session_state |= state->has_session_state;
+    if (state->pair == kFirstPair) session_.routing.edit().lock_owner_id = state->lock_owner_id;
+    merge_sequence_values(sent_sequences, state->sequences, session_);
+  }
 }
 
 void BranchCoordinator::request_lock_check() {
@@ -328,6 +346,15 @@ void BranchCoordinator::request_lock_check() {
       session_.distribution->get_own_pair() == kFirstPair)
     return;
   append_call({.mode = CallMode::kCheckBeforeReply, .targets = {{kFirstPair}}}, SessionCheck{});
+}
+
+void BranchCoordinator::report_idle_timeout() {
+  const Duration timeout = session_.get_settings().idle_in_transaction_timeout;
+  if (timeout == Duration::zero() || session_.routing->branches.empty() ||
+      session_.transaction->block_state < BlockState::kExplicit || *session_.copy_in ||
+      session_.progress->is_ready_for_query_due)
+    return;
+  append_directive(session_.reply.get_output(), IdleTimeout{timeout});
 }
 
 void BranchCoordinator::roll_back_to_savepoint(std::uint64_t serial) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -37,13 +39,22 @@ class BranchCoordinator {
   void send_operations(const std::vector<sql::DistributionContext::AddressedOperation>& operations);
   void request_snapshot_stage(const SnapshotWork& work);
   void request_votes();  // Suspends before it changes the session.
-  // Returns the WorkAnswers among the results. Throws the first error, which refers to
-  // SessionState::call_results.
-  [[nodiscard]] std::vector<std::string_view> read_answers();
+  struct CallOutcome {
+    std::vector<std::string_view> answers;  // The WorkAnswers among the results.
+    std::optional<SqlError> error;          // The first one.
+  };
+  // The result refers to SessionState::call_results.
+  [[nodiscard]] CallOutcome read_results();
+
+  // The first is for the end of a vote's reply, and the second takes the encoded VoteAnswers.
+  void report_voter_state();
+  void apply_voter_states(std::span<const std::string_view> answers);
 
   // For the end of a reply. Makes the gateway hold it until the connection's advisory locks, if
   // another pair has any, are found to exist.
   void request_lock_check();
+  // For the end of a complete reply. See IdleTimeout.
+  void report_idle_timeout();
 
   void roll_back_to_savepoint(std::uint64_t serial);
   // Undoes what the other pairs have written while they gathered rows for the unfinished step.

@@ -49,8 +49,16 @@ struct VoteWork {
   bool may_wait_elsewhere = false;
 };
 
-// A vote has its ledger entry, if it has stored one, before its timestamp.
-using VoteAnswer = std::variant<std::optional<WallTime>, LedgerEntry>;
+// What the connection has on a pair after the deferred triggers of its vote.
+struct VoterState {
+  PairIndex pair{};
+  bool has_session_state = false;
+  GlobalTransactionId lock_owner_id{};  // Of the first pair; see RoutingState.
+  SequenceValues sequences;
+};
+
+// A vote has its ledger entry, if it has stored one, before its VoterState and its timestamp.
+using VoteAnswer = std::variant<std::optional<WallTime>, LedgerEntry, VoterState>;
 
 // Has no effect. Its reply proves that the session still exists.
 struct SessionCheck {};
@@ -60,6 +68,15 @@ struct FinishWork {
   std::string_view prepared_name;
   Decision decision{};
   WallTime timestamp;  // No earlier than that of the decision.
+};
+
+// Through a DecisionRelay. The first stands for its RelayOffer, and calls the coordinators of the
+// overdue branches with the second. That calls `participant` with a FinishWork for each decision.
+struct RelayStart {};
+
+struct DecisionRequest {
+  PairIndex participant{};
+  std::vector<CommitReference> references;
 };
 
 // Primaries send the remaining ones to each other. The answer to a query is in a pair with the last
@@ -110,9 +127,10 @@ struct DifferenceReport {
 };
 
 // The answer to a WaitReport is a WaitVerdict, and that to a SnapshotWork a SnapshotAnswer.
-using BranchWork = std::variant<ContinueWork, OperationWork, VoteWork, FinishWork, OutcomeQuery,
-                                PreparedQuery, WaitReport, SnapshotWork, SponsorQuery, StateQuery,
-                                DifferenceReport, LedgerWork, SessionCheck, RelayedQuery>;
+using BranchWork =
+    std::variant<ContinueWork, OperationWork, VoteWork, FinishWork, OutcomeQuery, PreparedQuery,
+                 WaitReport, SnapshotWork, SponsorQuery, StateQuery, DifferenceReport, LedgerWork,
+                 SessionCheck, RelayedQuery, RelayStart, DecisionRequest>;
 
 // Precondition: the session belongs to a distributed database.
 inline MessageSigner make_signer(const SessionState& session) {

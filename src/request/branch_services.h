@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "request/branch_gate.h"
+#include "sql/distribution/branch_gate.h"
 
 namespace holdfast {
 
@@ -15,9 +15,8 @@ struct BranchServices {
   std::function<void()> sync_counters;
   // Returns the coordinator's encoded answer to the encoded OutcomeQuery, or an empty string.
   std::function<std::string(std::string_view query)> relay_outcome_query;
-  // Without one, the relay is not set, and nothing counts the ticks of the gate.
-  bool has_resolver = false;
-  BranchGate gate;
+  bool has_resolver = false;  // Without one, the relay is not set.
+  sql::BranchGate gate;
 };
 
 }  // namespace holdfast

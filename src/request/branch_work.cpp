@@ -2,6 +2,7 @@
 
 #include "request/branch_coordinator.h"
 #include "request/script_window.h"
+#include "request/session_changes.h"
 #include "request/statement_scope.h"
 #include "request/transaction_block.h"
 #include "sql/distribution/pair_fence.h"
@@ -35,18 +36,17 @@ class WorkVisitor {
     return WorkOutcome::kFinished;
   }
 
-  WorkOutcome operator()(const OperationWork& work) {
+  WorkOutcome operator()(const OperationWork& work) try {
     session_.distribution->become_participant();
-    StatementScope scope(environment_, session_, StatementScope::Purpose::kQuery);
-    scope.get_context().statement_time = work.statement_time;
-    scope.use_literal_analysis({.literal_analysis = work.literal_analysis});
-    if (!work.literal_analysis) scope.get_context().literal_settings = nullptr;
-    sql::OperationResult result =
-        environment_.sql.run_remote_operations(work.operations, scope.get_context());
-    scope.finish_step();
+    const SessionChangeRecorder recorder(session_);
+    sql::OperationResult result = run_operations(work);
     session_.routing.edit().first_work_write_id = session_.progress->first_write_id;
     result.needs_prepare = needs_prepare(session_);
+    result.session_changes = recorder.encode_changes();
     return send_answer(result);
+  } catch (const SqlException&) {
+    return_setvals();
+    throw;
   }
 
   WorkOutcome operator()(const VoteWork& work) {
@@ -104,18 +104,37 @@ class WorkVisitor {
   }
 
   WorkOutcome operator()(const OutcomeQuery& query) {
-    return send_answer(call_write_thread([&](TransactionManager& manager) {
-      Interrupts interrupts(manager.scheduler);
-      DataAccess access(manager, SessionId{}, interrupts);
-      const HistoryId restored_history_id =
-          sql::read_membership(access).value().restored_history_id;
-      std::vector<TransactionStatus> statuses;
-      statuses.reserve(query.references.size());
-      for (const CommitReference& reference : query.references) {
-        statuses.push_back(find_commit_status(manager, reference, restored_history_id));
-      }
-      return std::pair(statuses, manager.versions.get_last_timestamp());
-    }));
+    return send_answer(find_statuses(query.references));
+  }
+
+  WorkOutcome operator()(const RelayStart& /*start*/) {
+    const auto references_by_coordinator = call_write_thread([&](TransactionManager& manager) {
+      std::map<PairIndex, std::vector<CommitReference>> references;
+      manager.versions.get_prepared_transactions().visit_prepared(
+          [&](const PreparedTransaction& branch) {
+            if (!commits_.branch_services.gate.needs_decision(branch, manager.scheduler.get_loop()))
+              return;
+            const auto reference = decode_value<CommitReference>(branch.description.coordinator);
+            references[reference.coordinator].push_back(reference);
+          });
+      return references;
+    });
+    for (const auto& [coordinator, references] : references_by_coordinator)
+      send_call(coordinator, DecisionRequest{session_.distribution->get_own_pair(), references});
+    return WorkOutcome::kFinished;
+  }
+
+  WorkOutcome operator()(const DecisionRequest& request) {
+    const auto [statuses, timestamp] = find_statuses(request.references);
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      const bool is_committed = statuses[index] == TransactionStatus::kCommitted;
+      if (!is_committed && statuses[index] != TransactionStatus::kAborted) continue;
+      const std::string name = request.references[index].format_name();
+      send_call(
+          request.participant,
+          FinishWork{name, is_committed ? Decision::kCommit : Decision::kRollback, timestamp});
+    }
+    return WorkOutcome::kFinished;
   }
 
   WorkOutcome operator()(const PreparedQuery& /*query*/) {
@@ -184,6 +203,65 @@ class WorkVisitor {
   }
 
  private:
+  // Also returns the last timestamp.
+  std::pair<std::vector<TransactionStatus>, WallTime> find_statuses(
+      const std::vector<CommitReference>& references) {
+    return call_write_thread([&](TransactionManager& manager) {
+      Interrupts interrupts(manager.scheduler);
+      DataAccess access(manager, SessionId{}, interrupts);
+      const HistoryId restored_history_id =
+          sql::read_membership(access).value().restored_history_id;
+      std::vector<TransactionStatus> statuses;
+      statuses.reserve(references.size());
+      for (const CommitReference& reference : references) {
+        statuses.push_back(find_commit_status(manager, reference, restored_history_id));
+      }
+      return std::pair(statuses, manager.versions.get_last_timestamp());
+    });
+  }
+
+  void send_call(PairIndex pair, const BranchWork& work) {
+    const std::string signed_work =
+        make_signer(session_).sign_message(SignedKind::kWork, encode_value(work));
+    append_directive(
+        session_.reply.get_output(),
+        BranchCall{.mode = CallMode::kNotification, .targets = {{pair}}, .work = signed_work});
+  }
+
+  sql::OperationResult run_operations(const OperationWork& work) {
+    StatementScope scope = open_scope(work);
+    scope.get_context().statement_time = work.statement_time;
+    scope.use_literal_analysis({.literal_analysis = work.literal_analysis});
+    if (!work.literal_analysis) scope.get_context().literal_settings = nullptr;
+    sql::OperationResult result =
+        environment_.sql.run_remote_operations(work.operations, scope.get_context());
+    scope.finish_step();
+    return result;
+  }
+
+  StatementScope open_scope(const OperationWork& work) {
+    const auto* scan =
+        work.operations.empty() ? nullptr : std::get_if<sql::PausedScan>(work.operations.data());
+    if (scan == nullptr) return {environment_, session_, StatementScope::Purpose::kQuery};
+    const TransactionState& transaction = *session_.transaction;
+    return {
+        environment_, session_,
+        ReadView{transaction.concurrency_mode.value(),
+                 transaction.snapshot_sequence.value_or(CommitSequence{}), scan->write_id_limit}};
+  }
+
+  // No rollback undoes those of a failed OperationWork.
+  void return_setvals() {
+    sql::DistributionContext& distribution = *session_.distribution;
+    distribution.roll_back_operations(0);
+    if (distribution.has_thrown_signal() || !distribution.has_operations()) return;
+    sql::OperationResult result;
+    for (auto& entry : distribution.take_operations())
+      result.returned_operations.push_back(std::move(entry.operation));
+    send_answer(result);
+    session_.reply.keep_output_on_error();
+  }
+
   template <typename Function>
   std::invoke_result_t<Function, TransactionManager&> call_write_thread(Function function) {
     std::invoke_result_t<Function, TransactionManager&> result{};

@@ -26,7 +26,8 @@ void append_operation(std::vector<sql::RemoteOperation>& operations,
   const auto* batch = std::get_if<sql::RowBatch>(&operation);
   auto* last_batch = operations.empty() ? nullptr : std::get_if<sql::RowBatch>(&operations.back());
   if (batch != nullptr && last_batch != nullptr &&
-      batch->nesting_depth == last_batch->nesting_depth && !last_batch->ends_statement) {
+      batch->nesting_depth == last_batch->nesting_depth && !last_batch->ends_statement &&
+      batch->role_id == last_batch->role_id) {
     last_batch->changes += batch->changes;
     last_batch->ends_statement = batch->ends_statement;
   } else {

@@ -129,6 +129,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   }
 
   if (is_read_only) scope->declare_read_only();
+  if (session_.distribution) session_.distribution->allows_paged_scan = is_read_only;
 
   std::vector<TreeId> cursor_object_ids;
   if (!session_.transaction_portals.empty() && statement.is_ddl()) {
@@ -307,6 +308,8 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
     scope.emplace(environment_, session_, Purpose::kQuery);
     scope->use_literal_analysis(source);
     if (statement->get_kind() == sql::StatementKind::kReadOnlyQuery) scope->declare_read_only();
+    // A held cursor reads its rows during the commit, which cannot ask other pairs.
+    if (session_.distribution) session_.distribution->allows_paged_scan = !portal.is_held;
     select =
         environment_.sql.open_select(*statement, source.parameter_types,
                                      decode_stored_values(portal.parameters), scope->get_context());

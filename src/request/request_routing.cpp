@@ -5,7 +5,9 @@
 #include "request/branch_work.h"
 #include "request/portable_state.h"
 #include "request/request_runner.h"
+#include "request/session_changes.h"
 #include "request/string_staging.h"
+#include "sql/distribution/returned_setvals.h"
 
 namespace holdfast {
 namespace {
@@ -48,6 +50,21 @@ std::uint64_t run_follow_up_operations(SessionEnvironment& environment, Session&
   return row_count;
 }
 
+// No rollback undoes the setval calls of a failed statement. Suspends.
+void run_setvals_of_answers(SessionEnvironment& environment, Session& session,
+                            std::span<const std::string_view> answers) {
+  std::vector<sql::RemoteOperation> operations;
+  for (const std::string_view answer : answers) {
+    for (auto& operation : decode_value<sql::OperationResult>(answer).returned_operations) {
+      if (std::holds_alternative<sql::SequenceAssignment>(operation))
+        operations.push_back(std::move(operation));
+    }
+  }
+  if (operations.empty()) return;
+  StatementScope scope(environment, session, StatementScope::Purpose::kQuery);
+  sql::run_returned_assignments(operations, scope.get_context());
+}
+
 // Stores the coordinator's copies of the votes' ledger entries, and returns their timestamps.
 // Suspends.
 std::vector<std::optional<WallTime>> record_votes(Session& session,
@@ -58,8 +75,8 @@ std::vector<std::optional<WallTime>> record_votes(Session& session,
     auto answer = decode_value<VoteAnswer>(bytes);
     if (auto* entry = std::get_if<LedgerEntry>(&answer)) {
       entries.push_back(std::move(*entry));
-    } else {
-      timestamps.push_back(std::get<std::optional<WallTime>>(answer));
+    } else if (const auto* timestamp = std::get_if<std::optional<WallTime>>(&answer)) {
+      timestamps.push_back(*timestamp);
     }
   }
   if (entries.empty()) return timestamps;
@@ -81,7 +98,25 @@ bool has_pair_without_snapshot(SessionEnvironment& environment, Session& session
 
 }  // namespace
 
+bool RequestRunner::restore_reply_state() {
+  std::vector<Directive> directives;
+  std::string buffer;
+  split_directives(session_.reply.get_accepted_bytes(), directives, buffer);
+  bool has_call = false;
+  for (const Directive& directive : directives) {
+    has_call |= std::holds_alternative<BranchCall>(directive);
+    if (std::holds_alternative<Redirect>(directive)) is_active_session_ = false;
+  }
+  if (!is_active_session_) return true;
+  if (!has_call) return false;
+  session_.has_unsent_notification = session_.routing->awaited_calls == AwaitedCalls::kNone;
+  has_run_final_commit_ =
+      session_.has_unsent_notification && !session_.progress->query && is_before_final_sync();
+  return needs_gateway();
+}
+
 void RequestRunner::run_routed_step() {
+  if (std::exchange(is_first_routed_step_, false) && restore_reply_state()) return;
   const RoutingState& routing = *session_.routing;
   sql::DistributionContext& distribution = *session_.distribution;
   if (distribution.snapshot_retry_count > 0)
@@ -93,6 +128,7 @@ void RequestRunner::run_routed_step() {
   had_uncommitted_work_ = !was_locking_ && has_uncommitted_work(session_);
   if (routing.deferred_error) throw SqlException({});  // handle_routed_error() replaces it.
   distribution.is_committing = session_.progress->phase == Phase::kCommit;
+  if (session_.identity->is_routed) distribution.gate = &commits_.branch_services.gate;
   distribution.is_copying = session_.copy_in->has_value();
   const RequestProgress& progress = *session_.progress;
   distribution.can_continue_copy = progress.query && progress.phase == Phase::kNextCommand;
@@ -107,8 +143,9 @@ void RequestRunner::run_routed_step() {
   if (routing.timestamp_floor != WallTime{})
     get_versions(session_).keep_timestamps_after(routing.timestamp_floor);
   if (routing.awaited_calls == AwaitedCalls::kSnapshot) return continue_snapshot();
+  std::vector<std::string_view> gathered_answers;
   if (routing.awaited_calls == AwaitedCalls::kRows) {
-    distribution.set_gathered_results(BranchCoordinator(environment_, session_).read_answers());
+    distribution.set_gathered_results(gathered_answers = read_call_answers());
   } else if (routing.awaited_calls != AwaitedCalls::kNone) {
     return finish_calls();
   }
@@ -118,14 +155,11 @@ void RequestRunner::run_routed_step() {
       session_.progress->phase == Phase::kNextCommand && starts_with_sync(*session_.request) &&
       !session_.progress->is_ready_for_query_due)
     distribution.require_pair(kFirstPair);
-  // The decision of an old branch is a routing input, too.
-  if (progress.phase == Phase::kNextCommand && !routing.is_called &&
-      (progress.query || !get_unread_input().starts_with(static_cast<char>(kRoutingInputType))))
-    wait_for_old_branches();
   const bool had_writes = BranchCoordinator(environment_, session_).is_any_prepare_needed();
   if (routing.undone_effects)
     session_.attempt.get_effects().replay_undone_effects(*routing.undone_effects);
   run_step();
+  apply_session_changes(environment_, session_, gathered_answers);
   if (routing.undone_effects) session_.routing.edit().undone_effects.reset();
   if (const bool has_only_map_change = distribution.is_changing_map && !had_writes;
       !distribution.may_change_map && routing.has_only_map_change != has_only_map_change)
@@ -138,18 +172,15 @@ void RequestRunner::run_routed_step() {
   }
 }
 
-void RequestRunner::wait_for_old_branches() {
-  constexpr Duration kPollInterval = std::chrono::milliseconds(2);
-  const BranchServices& services = commits_.branch_services;
-  if (!session_.identity->is_routed || services.gate.is_known_open(loop_.get_time())) return;
-  session_.handle->call_write_thread([&](Interrupts& interrupts) {
-    TransactionManager& manager = session_.handle->get_link().get_manager();
-    while (services.has_resolver && interrupts.find_error() == nullptr &&
-           !services.gate.is_open(manager.versions.get_prepared_transactions(),
-                                  manager.scheduler.get_loop().get_wall_time())) {
-      manager.scheduler.sleep_for(kPollInterval);
-    }
-  });
+std::vector<std::string_view> RequestRunner::read_call_answers() {
+  auto [answers, error] = BranchCoordinator(environment_, session_).read_results();
+  if (!error) return std::move(answers);
+  if (const AwaitedCalls calls = session_.routing->awaited_calls;
+      calls == AwaitedCalls::kOperations || calls == AwaitedCalls::kRows)
+    run_setvals_of_answers(environment_, session_, answers);
+  if (session_.routing->awaited_calls == AwaitedCalls::kVotes)
+    BranchCoordinator(environment_, session_).apply_voter_states(answers);
+  throw SqlException(std::move(*error));
 }
 
 void RequestRunner::forget_step_route() {
@@ -171,11 +202,13 @@ void RequestRunner::run_routing_input(std::string_view body) {
     return attach_connection(environment_, session_, *attach);
   }
   const auto* signed_work = std::get_if<WorkInput>(&input);
-  if (signed_work == nullptr) {
+  if (std::holds_alternative<ResultsInput>(input)) {
     throw_sql_error(sqlstate::kProtocolViolation, "unexpected results of other pairs");
   }
-  const auto work = decode_value<BranchWork>(
-      make_signer(session_).verify_message(SignedKind::kWork, signed_work->work));
+  const BranchWork work = signed_work == nullptr
+                              ? BranchWork(RelayStart{})
+                              : decode_value<BranchWork>(make_signer(session_).verify_message(
+                                    SignedKind::kWork, signed_work->work));
   session_.known_context_hash = 0;  // The gateway has only passed the context on.
   is_active_session_ = std::holds_alternative<ContinueWork>(work);
   progress.is_ready_for_query_due = session_.transaction->block_state != BlockState::kIdle;
@@ -184,10 +217,7 @@ void RequestRunner::run_routing_input(std::string_view body) {
   if (!is_active_session_ && !session_.routing->branches.empty()) {
     session_.routing.edit().branches.clear();
   }
-  if (std::holds_alternative<OperationWork>(work)) {
-    wait_for_old_branches();
-    admit_work();
-  }
+  if (std::holds_alternative<OperationWork>(work)) admit_work();
   if (run_branch_work(environment_, commits_, session_, work,
                       progress.message_offset + command_size_) == WorkOutcome::kNeedsCommit) {
     start_commit({.is_implicit = true});
@@ -213,12 +243,17 @@ bool RequestRunner::defer_copy_end(std::uint64_t row_count) {
 }
 
 void RequestRunner::finish_calls() {
-  const auto answers = BranchCoordinator(environment_, session_).read_answers();
+  const auto answers = read_call_answers();
   const bool are_votes = session_.routing->awaited_calls == AwaitedCalls::kVotes;
   const std::uint64_t row_count =
       are_votes ? 0 : run_follow_up_operations(environment_, session_, answers);
   std::vector<std::optional<WallTime>> timestamps;
-  if (are_votes) timestamps = record_votes(session_, answers);
+  if (are_votes) {
+    timestamps = record_votes(session_, answers);
+    BranchCoordinator(environment_, session_).apply_voter_states(answers);
+  } else {
+    apply_session_changes(environment_, session_, answers);
+  }
   RoutingState& routing = session_.routing.edit();
   routing.votes = are_votes ? VoteState::kComplete : VoteState::kNone;
   for (const std::optional<WallTime> timestamp : timestamps) {
@@ -249,7 +284,7 @@ void RequestRunner::continue_snapshot() {
     is_paused &= answer.is_paused;
     next_work.undecided_ids.merge(answer.undecided_ids);
   };
-  for (const std::string_view bytes : coordinator.read_answers())
+  for (const std::string_view bytes : read_call_answers())
     add_answer(decode_value<SnapshotAnswer>(bytes));
   // This pair is the last to pause and the first to take its snapshot.
   if (stage != SnapshotStage::kTake) add_answer(run_snapshot_stage(commits_, session_, {stage}));
@@ -410,17 +445,17 @@ bool RequestRunner::needs_gateway() const {
 }
 
 void RequestRunner::finish_routed_reply(ReplyStatus status) {
-  if (!std::exchange(session_.has_unsent_notification, false) && status == ReplyStatus::kComplete &&
-      !session_.routing->branches.empty() && session_.transaction->block_state == BlockState::kIdle)
-    BranchCoordinator(environment_, session_).release_unused_branches();
   // The application may commit the value on another pair, while this transaction stays open or
-  // rolls back.
+  // rolls back. This suspends, so it precedes each change that a new primary would repeat.
   if (session_.routing->awaited_calls == AwaitedCalls::kNone &&
       std::exchange(session_.distribution->has_drawn_value, false) &&
       !is_reply_implied_by_commit_) {
     session_.handle->call_write_thread(
         [&](Interrupts&) { commits_.branch_services.sync_counters(); });
   }
+  if (!std::exchange(session_.has_unsent_notification, false) && status == ReplyStatus::kComplete &&
+      !session_.routing->branches.empty() && session_.transaction->block_state == BlockState::kIdle)
+    BranchCoordinator(environment_, session_).release_unused_branches();
   BranchCoordinator(environment_, session_).request_lock_check();
   if (status == ReplyStatus::kComplete && session_.routing->is_called) {
     session_.routing.edit().is_called = false;
@@ -428,10 +463,12 @@ void RequestRunner::finish_routed_reply(ReplyStatus status) {
   }
   if (status == ReplyStatus::kComplete && session_.routing->is_voting) {
     session_.routing.edit().is_voting = false;
+    BranchCoordinator(environment_, session_).report_voter_state();
     append_work_answer(session_, VoteAnswer(get_versions(session_).get_last_timestamp()));
   }
   if (status == ReplyStatus::kComplete && is_active_session_ && session_.identity->is_routed) {
     report_if_movable(session_);
+    BranchCoordinator(environment_, session_).report_idle_timeout();
   }
 }
 

@@ -137,7 +137,11 @@ class RequestRunner {
   SqlError take_deferred_error();
   // Lets the unfinished step start again, on this pair or another.
   void undo_step();
-  void wait_for_old_branches();  // See BranchGate.
+  // Returns the answers of the awaited calls, or throws their first error. Suspends only then.
+  std::vector<std::string_view> read_call_answers();
+  // For the first step. Derives what the runner of an earlier primary knew from the reply so far,
+  // and returns whether that reply must end before another step runs.
+  bool restore_reply_state();
   void forget_step_route();
   // Returns whether the request can continue only after the gateway has had the reply so far.
   [[nodiscard]] bool needs_gateway() const;
@@ -175,7 +179,8 @@ class RequestRunner {
   Refusal refusal_ = Refusal::kNone;
   bool was_locking_ = false;  // The transaction used two-phase locking before the unfinished step.
   bool had_uncommitted_work_ = false;  // The result of has_uncommitted_work() at that time.
-  bool is_active_session_ = true;      // See RoutedSession.
+  bool is_first_routed_step_ = true;
+  bool is_active_session_ = true;  // See RoutedSession.
 };
 
 SqlError make_cancel_error();

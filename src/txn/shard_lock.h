@@ -16,11 +16,16 @@ namespace holdfast {
 inline constexpr std::string_view kShardMapLockKey = "m";
 // Shared by the transactions that send work to every pair.
 inline constexpr std::string_view kPairListLockKey = "p";
+// Shared by their branches that have used rows without locking the shards of those.
+inline constexpr std::string_view kAnyShardLockKey = "a";
 // Shared by the transactions whose commit the pair coordinates.
 inline constexpr std::string_view kCoordinatorLockKey = "c";
 
+inline constexpr std::string_view kShardLockKeyPrefix = "s";
+
 inline std::string make_shard_lock_key(ShardNumber shard) {
-  return {'s', static_cast<char>(to_integer(shard) >> 8), static_cast<char>(to_integer(shard))};
+  return {kShardLockKeyPrefix[0], static_cast<char>(to_integer(shard) >> 8),
+          static_cast<char>(to_integer(shard))};
 }
 
 // Such a session is the victim of any deadlock, so that a move fails no application's transaction.

@@ -5,6 +5,7 @@ from contextlib import ExitStack
 import pytest
 from distributed_database import SEAT_COUNT
 from postgres_tools import query_column, query_value, start_call
+from psycopg import errors
 
 CLAIM = """SELECT 10 * service_id + seat FROM seats WHERE owner IS NULL {}
            LIMIT {} FOR UPDATE SKIP LOCKED"""
@@ -90,11 +91,105 @@ def test_claim_of_a_partitioned_table_locks_only_its_rows(database, connection):
         assert len(claimed_ids) == 5 and sorted(claimed_ids + free_ids) == list(range(1, 41))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a volatile condition cannot run in two rounds")
 def test_claim_with_a_volatile_condition_locks_only_its_rows(database):
     with database.open_connection() as worker, database.open_connection() as observer:
         worker.execute(f"BEGIN; SELECT FROM seats s WHERE random() < 2 LIMIT 1 {LOCK}")
         assert query_value(observer, FREE_COUNT) == SEAT_COUNT - 1
+
+
+@pytest.mark.xfail(raises=errors.DivisionByZero, reason="the pairs read the candidates in advance")
+def test_claim_in_an_unreached_branch_does_not_run(database):
+    with database.open_connection() as connection:
+        query = """SELECT CASE WHEN EXISTS (SELECT FROM stations) THEN (
+            SELECT seat FROM seats WHERE seat % (SELECT count(*) FROM stations) = 0
+            ORDER BY seat LIMIT 1 FOR UPDATE SKIP LOCKED) END"""
+        assert connection.execute(query).fetchall() == [(None,)]
+
+
+FUNCTIONS = """
+    DROP TABLE IF EXISTS checks, claims; CREATE TABLE checks (id int); CREATE TABLE claims (id int);
+    CREATE OR REPLACE FUNCTION is_due(seat int) RETURNS bool LANGUAGE plpgsql
+        AS 'BEGIN RETURN seat > 2; END';
+    CREATE OR REPLACE FUNCTION is_drawn(seat int) RETURNS bool LANGUAGE plpgsql
+        AS 'BEGIN RETURN random() < 0.5; END';
+    CREATE OR REPLACE FUNCTION log_check(id int) RETURNS bool LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO checks VALUES (id); RETURN false; END'"""
+SEATS = f"SELECT {ID} AS id FROM seats s"
+KEYS = f"SELECT service_id, seat FROM seats s {ORDER} LIMIT 4 {LOCK}"
+# Each returns and locks four rows.
+NESTED_CLAIMS = {
+    "random": f"{SEATS} WHERE random() < 0.5 LIMIT 4 {LOCK}",
+    "random_of_row": f"{SEATS} WHERE random() * 6 < seat {ORDER} LIMIT 4 {LOCK}",
+    "clock": f"{SEATS} WHERE now() - seat * interval '1 s' < clock_timestamp() LIMIT 4 {LOCK}",
+    "routine": f"{SEATS} WHERE is_due(seat) {ORDER} LIMIT 4 {LOCK}",
+    "advisory_lock": f"{SEATS} WHERE pg_try_advisory_xact_lock({ID}) LIMIT 4 {LOCK}",
+    "random_input": f"SELECT {ID} FROM (TABLE seats ORDER BY random()) s LIMIT 4 {LOCK}",
+    "correlated": f"""SELECT ({SEATS} WHERE seat = n {ORDER} LIMIT 1 {LOCK})
+        FROM generate_series(1, 4) n""",
+    "lateral": f"""SELECT job.id FROM job_types t,
+        LATERAL ({SEATS} WHERE seat = t.id LIMIT 2 {LOCK}) job WHERE t.id < 3""",
+    "reads_cte": f"""WITH ready AS MATERIALIZED (SELECT id FROM job_types WHERE id > 2)
+        SELECT * FROM ({SEATS} WHERE seat IN (TABLE ready) {ORDER} LIMIT 4 {LOCK}) job""",
+    "two_ctes": f"""WITH a AS ({SEATS} WHERE seat = 1 LIMIT 1 {LOCK}),
+        b AS ({SEATS} WHERE seat = 2 {ORDER} LIMIT 3 {LOCK}) TABLE a UNION ALL TABLE b""",
+    "case": f"""SELECT unnest(CASE WHEN EXISTS (TABLE stations) THEN ARRAY({SEATS} LIMIT 9 {LOCK})
+        ELSE ARRAY({SEATS} {ORDER} LIMIT 4 {LOCK}) END)""",
+    "outer_limit": f"SELECT * FROM ({SEATS} {ORDER} {LOCK}) job LIMIT 4",
+    "second_table": f"""SELECT {ID} FROM job_types t JOIN seats s ON service_id = t.id
+        {ORDER} LIMIT 4 {LOCK}""",
+    "insert": f"INSERT INTO claims {SEATS} WHERE is_due(seat) LIMIT 4 {LOCK} RETURNING id",
+    "in": f"{SEATS} WHERE (service_id, seat) IN ({KEYS})",
+    "in_with_lock": f"{SEATS} WHERE (service_id, seat) IN ({KEYS}) LIMIT 9 FOR UPDATE",
+    "in_cte": f"WITH job AS ({KEYS}) {SEATS} WHERE (service_id, seat) IN (TABLE job)",
+    "joined_cte": f"WITH job AS ({KEYS}) {SEATS} JOIN job USING (service_id, seat)",
+}
+
+
+@pytest.mark.parametrize("claim", NESTED_CLAIMS.values(), ids=NESTED_CLAIMS)
+def test_nested_claim_locks_only_its_rows(database, claim):
+    with ExitStack() as stack:
+        observer, *workers = (stack.enter_context(database.open_connection()) for _ in range(4))
+        observer.execute(f"{JOB_TYPES}; {FUNCTIONS}")
+        claimed_ids = []
+        for worker in workers:
+            worker.execute("BEGIN; SET LOCAL lock_timeout = '5s'")
+            claimed_ids += query_column(worker, claim)
+        assert len(set(claimed_ids)) == len(claimed_ids) == 12
+        free_ids = query_column(observer, f"{SEATS} {LOCK}")
+        assert len(set(free_ids) - set(claimed_ids)) == len(free_ids) == SEAT_COUNT - 12
+
+
+@pytest.mark.parametrize("test", ["IN ({})", "= ({})", "= ANY (ARRAY({}))"])
+def test_row_of_a_claimed_key_is_read_without_a_wait(database, connection, test):
+    claim = test.format("SELECT id FROM job_types ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+    with database.open_connection() as rival:
+        rival.execute(JOB_TYPES)
+        with rival.transaction(), connection.transaction():
+            connection.execute("SET LOCAL lock_timeout = '5s'")
+            assert query_column(rival, f"SELECT id FROM job_types WHERE id {claim}") == [1]
+            assert query_column(connection, f"SELECT id FROM job_types WHERE id {claim}") == [2]
+            assert query_value(connection, f"SELECT sum(id) FROM job_types WHERE id {claim}") == 2
+            assert query_value(rival, FREE_COUNT.replace("seats", "job_types")) == 4
+
+
+def test_condition_of_a_claim_has_its_usual_results_and_effects(database):
+    with database.open_connection() as connection:
+        connection.execute(FUNCTIONS)
+        claim = f"{SEATS} WHERE is_drawn(seat) LIMIT 40 {LOCK}"
+        assert len(query_column(connection, claim)) == 40
+        with connection.transaction():
+            connection.execute(f"DECLARE jobs CURSOR FOR {claim}")
+            assert len(query_column(connection, "FETCH ALL jobs")) == 40
+        assert query_column(connection, f"{SEATS} WHERE log_check({ID}) LIMIT 1 {LOCK}") == []
+        assert query_value(connection, "SELECT count(*) FROM checks") == SEAT_COUNT
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a second evaluation may reject the locked rows")
+def test_claim_with_a_random_routine_locks_only_its_rows(database):
+    with database.open_connection() as worker, database.open_connection() as observer:
+        worker.execute(FUNCTIONS)
+        worker.execute(f"BEGIN; {SEATS} WHERE is_drawn(seat) LIMIT 40 {LOCK}")
+        assert query_value(observer, FREE_COUNT) == SEAT_COUNT - 40
 
 
 @pytest.mark.parametrize("limit", [0, 1, 7, SEAT_COUNT])
@@ -112,13 +207,16 @@ def test_workers_claim_successive_rows(database, order, limit):
         assert query_value(observer, FREE_COUNT) == SEAT_COUNT - len(claimed_ids)
 
 
-def test_concurrent_workers_take_each_row_once(database):
+@pytest.mark.parametrize("clauses", ["", "AND random() < 2"], ids=["alone", "traced"])
+def test_concurrent_workers_take_each_row_once(database, clauses):
+    claim = CLAIM.format(f"{clauses} ORDER BY seat", "%s")
+
     def take_rows():
         ids = []
         with database.open_connection() as worker:
             while True:
                 with worker.transaction():
-                    batch = worker.execute(CLAIM.format("ORDER BY seat", "%s"), [3]).fetchall()
+                    batch = worker.execute(claim, [3]).fetchall()
                     for (number,) in batch:
                         statement = "DELETE FROM seats WHERE service_id = %s AND seat = %s"
                         worker.execute(statement, divmod(number, 10))

@@ -1,16 +1,39 @@
 """Expected failures: each test asserts the correct behavior for an open bug."""
 
-from contextlib import closing
-
 import pytest
-from distributed_database import sell_seat
+from distributed_database import SEAT_COUNT
+from postgres_tools import query_column
 from psycopg import errors
-from node_tools import kill_nodes
 
 SCAN_COUNT = 800  # Of 100 kB, which is 76 MiB in total.
 GATHERS_ROWS = pytest.mark.xfail(
     raises=errors.ProgramLimitExceeded, reason="one pair gathers all rows first"
 )
+TAKES_READ_LOCKS = pytest.mark.xfail(
+    raises=AssertionError, reason="the second use of the table takes a read lock on its rows"
+)
+
+
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "LIMIT 1 OFFSET 1",
+        pytest.param("WHERE seat IN (SELECT min(seat) FROM seats) LIMIT 1", marks=TAKES_READ_LOCKS),
+        "ORDER BY random() LIMIT 1",
+        pytest.param(
+            "JOIN seats other ON other.service_id = s.seat AND other.seat = 1 LIMIT 1",
+            marks=TAKES_READ_LOCKS,
+        ),
+    ],
+    ids=["offset", "subquery", "volatile_order", "join"],
+)
+def test_skip_locked_locks_only_the_rows_that_it_consumes(database, clauses):
+    with database.open_connection() as worker, database.open_connection() as observer:
+        worker.execute("BEGIN")
+        worker.execute(f"SELECT s.seat FROM seats s {clauses} FOR UPDATE OF s SKIP LOCKED")
+        unlocked_seats = query_column(observer, "SELECT seat FROM seats FOR UPDATE SKIP LOCKED")
+    # PostgreSQL also locks the row that OFFSET skips.
+    assert SEAT_COUNT - len(unlocked_seats) == 1 + ("OFFSET" in clauses)
 
 
 @pytest.mark.parametrize(
@@ -18,9 +41,10 @@ GATHERS_ROWS = pytest.mark.xfail(
     [
         "COPY scans TO STDOUT (FORMAT binary)",
         "COPY scans TO STDOUT (FORMAT csv, HEADER)",
-        pytest.param("DECLARE export CURSOR FOR SELECT * FROM scans", marks=GATHERS_ROWS),
+        "DECLARE export CURSOR FOR SELECT * FROM scans",
+        pytest.param("DECLARE export CURSOR FOR TABLE scans ORDER BY id", marks=GATHERS_ROWS),
     ],
-    ids=["binary", "header", "cursor"],
+    ids=["binary", "header", "cursor", "sorted_cursor"],
 )
 def test_table_of_76_mib_can_be_exported(create_database, statement):
     with create_database(2, spares=0).open_connection() as connection:
@@ -42,26 +66,3 @@ def test_table_of_76_mib_can_be_exported(create_database, statement):
             while rows := cursor.execute("FETCH 100 FROM export").fetchall():
                 row_count += len(rows)
             assert row_count == SCAN_COUNT
-
-
-@pytest.mark.xfail(raises=errors.DivisionByZero, reason="the subquery claims its rows in advance")
-def test_claim_in_an_unreached_branch_does_not_run(database):
-    with database.open_connection() as connection:
-        query = """SELECT CASE WHEN EXISTS (SELECT FROM stations) THEN (
-            SELECT seat FROM seats WHERE seat % (SELECT count(*) FROM stations) = 0
-            ORDER BY seat LIMIT 1 FOR UPDATE SKIP LOCKED) END"""
-        assert connection.execute(query).fetchall() == [(None,)]
-
-
-@pytest.mark.xfail(raises=errors.LockNotAvailable, reason="only the lost session had the timeout")
-def test_idle_timeout_frees_the_locks_of_a_transaction_that_has_lost_a_pair(create_database):
-    database = create_database(2, spares=0)
-    with closing(database.open_connection()) as holder:
-        holder.execute("SET idle_in_transaction_session_timeout = '5s'; BEGIN")
-        for key in database.keys:
-            sell_seat(holder, key, "Ada")
-        kill_nodes(database.cluster, database.cluster.fetch_pair(1).nodes)
-        database.cluster.start_processes()
-        with database.open_connection() as rival:
-            rival.execute("SET lock_timeout = '10s'")
-            sell_seat(rival, database.keys[0], "Bob")

@@ -6,6 +6,7 @@ from concurrent.futures import wait
 from contextlib import suppress
 
 import pytest
+from blocked_commit import create_scans, start_blocked_commit
 from distributed_database import SEAT_COUNT, fetch_owners, sell_seat
 from forced_promotion import SEAT_QUERY, lose_commits, read_refusal, repair_database
 from holdfast_tools.cluster import wait_until
@@ -23,16 +24,6 @@ def sell_journey(connection, keys, owner, seat=1):
     with connection.transaction():
         for key in keys:
             sell_seat(connection, key, owner, seat)
-
-
-def create_scans(database):
-    with database.open_connection() as connection:
-        connection.execute(
-            """CREATE TABLE scans (service_id int NOT NULL, seat int);
-            SELECT create_distributed_table('scans', 'service_id');
-            ALTER TABLE scans ADD FOREIGN KEY (service_id, seat) REFERENCES seats
-                INITIALLY DEFERRED"""
-        )
 
 
 @pytest.mark.parametrize("pair_index", [0, 1], ids=["participant", "coordinator"])
@@ -140,36 +131,22 @@ def test_lost_removal_of_a_pair_is_refused_until_it_is_accepted(create_database)
     wait_until(lambda: fetch_journey() == ["Ada", "Ada"])
 
 
-def start_blocked_commit(database, connection, blocker):
-    """Return the COMMIT of a journey. The last pair, its coordinator, has all votes."""
-    last_key = database.keys[-1]
-    blocker.execute(f"BEGIN; SELECT FROM seats WHERE service_id = {last_key} FOR UPDATE")
-    connection.execute("BEGIN")
-    for key in database.keys[:-1]:
-        sell_seat(connection, key, "Ada")
-    connection.execute(f"INSERT INTO scans VALUES ({last_key}, 1)")
-    commit = start_call(connection.execute, "COMMIT")
-    database.wait_for_waiters(len(database.keys) - 1, 1)
-    return commit
-
-
 def test_commit_in_progress_does_not_delay_statements_after_a_takeover(create_database):
     database = create_database(2)
     create_scans(database)
     connection, blocker, observer = (database.open_connection() for _ in range(3))
     commit = start_blocked_commit(database, connection, blocker)
     fetch_owners(observer, database.keys[:1], seat=2)
-    time.sleep(4)  # The age from which the gate waits for a branch.
+    time.sleep(4)  # The age from which a branch can be overdue.
     database.cluster.kill_node("primary", 0)
     owners = start_call(fetch_owners, observer, database.keys[:1], 2)
-    # A connection to the pair itself does not pass the gate, whose timeout is 2.5 s.
+    # The timeout below starts once the pair serves again.
     database.query_pair(0, "SELECT 1")
     assert owners.result(timeout=1.8) == [None]
     blocker.execute("COMMIT")
     commit.result(timeout=30)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the branch outlasts the gate's timeout")
 def test_commit_is_visible_on_a_participant_that_returns_without_a_standby(create_database):
     database = create_database(2, spares=0)
     create_scans(database)

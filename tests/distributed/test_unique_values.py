@@ -249,3 +249,19 @@ def test_power_loss_repeats_no_value_of_an_open_transaction(
     cluster.start_processes()
     with database.open_connection() as connection:
         assert min(draw_values(connection, keys)) > max(values)
+
+
+@pytest.mark.parametrize("key_table", [None, "legs", "legs_1"])
+def test_row_has_one_ctid_through_its_partition_and_its_parent(database, key_table):
+    with database.open_connection() as connection:
+        connection.execute(
+            """DROP TABLE IF EXISTS legs;
+            CREATE TABLE legs (id int NOT NULL, day int) PARTITION BY LIST (day);
+            SELECT create_distributed_table('legs', 'id');
+            CREATE TABLE legs_1 PARTITION OF legs FOR VALUES IN (1);
+            INSERT INTO legs SELECT generate_series(1, 20), 1"""
+        )
+        if key_table:
+            connection.execute(f"ALTER TABLE {key_table} ADD PRIMARY KEY (id, day)")
+        query = "SELECT legs.id - legs_1.id FROM legs JOIN legs_1 ON legs.ctid = legs_1.ctid"
+        assert query_column(connection, query) == [0] * 20

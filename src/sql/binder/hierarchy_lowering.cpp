@@ -210,14 +210,18 @@ ExpressionPtr make_member_key(const TableRelation& member) {
 ExpressionPtr make_system_column(const TableRelation& relation, ColumnNumber number) {
   if (number == resolved::kRowIdColumn) {
     const TableDefinition& table = *relation.table;
-    if (table.shard_column == 0 || table.find_primary_key() != nullptr)
-      return make_slot(relation.get_key_slot(), kRowId);
+    // A row of a hierarchy has the same id through each table that shows it.
+    const bool is_in_hierarchy = !table.parent_ids.empty() || !table.children.empty();
+    ExpressionPtr key =
+        is_in_hierarchy ? make_member_key(relation) : make_slot(relation.get_key_slot(), kBytea);
+    if (table.shard_column == 0 || (table.find_primary_key() != nullptr && !is_in_hierarchy)) {
+      return relabel_expression(key, kRowId);
+    }
     // Release 0.3.0 gave equal keys to rows of different pairs, and so of different shards.
     const auto key_index = static_cast<Slot>(table.shard_column - 1);
-    return make_call(
-        get_functions().distributed_row_id,
-        {make_slot(relation.get_key_slot(), kBytea),
-         make_slot(relation.first_slot + key_index, table.get_column(table.shard_column).type_id)});
+    return make_call(get_functions().distributed_row_id,
+                     {std::move(key), make_slot(relation.first_slot + key_index,
+                                                table.get_column(table.shard_column).type_id)});
   }
   const ObjectId id = relation.members.empty() ? relation.table->id : kNoObject;
   return make_call(get_functions().table_oid,

@@ -258,6 +258,8 @@ class PieceLoader {
     for (const ColumnNumber number : defaulted_columns_) {
       row_[get_column_index(number)] = writer_.evaluate_default(number);
     }
+    if (context_.distribution != nullptr)
+      context_.distribution->copy_line_number = state_.reader.line_number;
     if (!writer_.prepare_write({}, {}, row_)) return;
     if (writer_.get_table().kind == RelationKind::kTable) writer_.insert_row(row_);
     warn_if_all_fields_are_empty();

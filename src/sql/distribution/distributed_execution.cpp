@@ -6,16 +6,18 @@
 
 #include "common/overloaded.h"
 #include "common/scoped_assignment.h"
-#include "sql/catalog/authorizer.h"
 #include "sql/catalog/sequences.h"
 #include "sql/distribution/catalog_changes.h"
 #include "sql/distribution/distributed_tables.h"
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/object_ids.h"
+#include "sql/distribution/paged_scan.h"
 #include "sql/distribution/pair_changes.h"
 #include "sql/distribution/pair_fence.h"
 #include "sql/distribution/pair_repair.h"
+#include "sql/distribution/plan_comparison.h"
 #include "sql/distribution/restore_points.h"
+#include "sql/distribution/returned_setvals.h"
 #include "sql/distribution/row_forwarding.h"
 #include "sql/distribution/shard_move.h"
 #include "sql/nested_execution.h"
@@ -98,6 +100,18 @@ bool can_copy_in_turn(const StatementCall& call, const PreparedPlan& plan,
          !plan.get_plan().effects.calls_routine && context.distribution->can_continue_copy;
 }
 
+// Returns 0 unless the query is a paged scan.
+std::size_t choose_page_size(const StatementCall& call, const PreparedPlan& plan,
+                             ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  const ast::Statement& syntax = call.statement.get_data().shape->syntax;
+  if (!distribution.allows_paged_scan || !plan.get_route().is_plain_scan ||
+      plan.get_plan().effects.calls_routine || syntax.has_write_or_lock ||
+      (!std::holds_alternative<ast::QueryPtr>(syntax.node) && !call.statement.is_inner()))
+    return 0;
+  return compute_first_page_size(distribution.get_step_map(context).list_active_pairs().size());
+}
+
 void route_copy_in_turn(ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
   if (!distribution.is_copy_continued) distribution.require_pair(kFirstPair);
@@ -154,6 +168,18 @@ ShardList route_nested_plan(const PreparedPlan& plan, std::span<const Value> par
   return std::move(*shards);
 }
 
+void wait_for_overdue_rows(const PreparedPlan& plan, const ShardList& shards,
+                           const ExecutionContext& context) {
+  if (context.distribution == nullptr || !plan.get_route().conflict_action) return;
+  const auto may_conflict = [&](const LockState& locks, SessionId holder_id) {
+    return std::ranges::any_of(plan.get_plan().table_locks, [&](const TableLock& lock) {
+      return lock.mode != LockMode::kAccessShare &&
+             may_have_used_rows(locks, holder_id, lock.table_id, shards);
+    });
+  };
+  wait_for_overdue_branches(*plan.get_route().conflict_action, may_conflict, context);
+}
+
 ExecutionResult repeat_nested_utility(const StatementData& statement, ExecutionContext& context,
                                       absl::FunctionRef<ExecutionResult()> run_locally) {
   const std::optional<Kind> kind = classify_utility(statement.shape->syntax);
@@ -185,8 +211,13 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
   }
   const bool can_split = plan.get_plan().can_pause || route.is_plain_insert;
   const auto gather_rows = [&] {
-    const auto results =
-        distribution.require_rows(make_query_repetition(call, plan, context), context);
+    // After a later redirect, the query would claim other rows, and keep the locks of the first.
+    if (route.conflict_action && route.writes_copied_table && !distribution.is_redirected() &&
+        !distribution.gathers_keyed_queries)
+      distribution.require_pair(kFirstPair);
+    RepeatedStatement repetition = make_query_repetition(call, plan, context);
+    repetition.page_size = distribution.page_size = choose_page_size(call, plan, context);
+    const auto results = distribution.require_rows(std::move(repetition), context);
     if (!results.empty() && call.statement.get_data().shape->syntax.has_write_or_lock)
       distribution.row_quotas = decode_value<OperationResult>(results.front()).row_quotas;
     return results;
@@ -204,9 +235,12 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
     return {};
   }
   if (can_split) return gather_rows();
-  if (!route.is_partitionable_write) throw_missing_key(route);
+  if (!route.is_partitionable_write || has_cascaded_statement_trigger(route, context))
+    throw_missing_key(route);
   distribution.require_pair(kFirstPair);  // Two such statements then queue there.
-  distribution.add_operation(make_repetition(call, Kind::kWrite, context), context);
+  RepeatedStatement repetition = make_repetition(call, Kind::kWrite, context);
+  repetition.choices.catalog_hash = hash_bound_objects(plan, context);
+  distribution.add_operation(std::move(repetition), context);
   return {};
 }
 
@@ -252,6 +286,7 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
   DataAccess& access = context.access;
   context.distribution->read_map(context);  // Waits if this pair's activation is still prepared.
   const auto repeat_statement = [&](const RepeatedStatement& repetition) {
+    DistributionContext::lock_any_shard(context);
     Statement statement = parse_script(repetition.text).at(0);
     if (repetition.is_inner) statement = statement.get_inner_statement();
     if (repetition.kind == Kind::kRead &&
@@ -279,8 +314,10 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
                      hash);
       }
       result.row_quotas = context.distribution->row_quotas = repetition.row_quotas;
+      context.distribution->page_size = repetition.page_size;
       result.fragment_rows =
           run_fragments(statement, repetition.parameter_types, parameters, context);
+      result.paused_scan = std::exchange(context.distribution->paused_scan, {});
       return;
     }
     std::optional<CatalogChanges> changes;
@@ -288,6 +325,14 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
       access.run_on_write_thread([&] { admit_object_ids(choices, context); });
       changes.emplace(context);
     }
+    const auto check_binding = [&] {
+      if (repetition.kind != Kind::kWrite || !choices.catalog_hash) return;
+      const BoundPlan bound =
+          plans_->bind_plan(*statement.data_, {repetition.parameter_types, parameters}, context);
+      if (hash_bound_objects(*bound.plan, context) != choices.catalog_hash)
+        throw_different_binding();
+    };
+    check_binding();
     DiscardingSink sink;
     const ExecutionResult execution =
         execute_statement(statement, repetition.parameter_types, parameters, {}, context, sink);
@@ -296,9 +341,11 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
           "filling a column of a copied table with values that differ between pairs",
           "Add the column without a default, and fill it with UPDATE.");
     }
+    check_binding();
     if (changes) changes->check_hash(choices.catalog_hash);
     if (repetition.kind == Kind::kWrite) result.row_count += execution.row_count.value_or(0);
   };
+  if (context.distribution->is_origin()) run_returned_assignments(operations, context);
   std::optional<RowBatchApplier> applier;
   OverrideApplier override_applier(context.session);
   const Overloaded dispatch_operation{
@@ -308,6 +355,11 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
         access.run_on_write_thread([&] { run_operation(operation, context); });
       },
       [&](const RowBatch& batch) { applier->apply_batch(batch); },
+      [&](const PausedScan& scan) {
+        ScanPage page = read_next_page(scan, *plans_, context);
+        result.fragment_rows.push_back(std::move(page.rows));
+        result.paused_scan = std::move(page.paused_scan);
+      },
       [&](const ClockRead& read) {
         result.clock_time = access.run_on_write_thread([&] { return read_clock(read, context); });
       },
@@ -318,8 +370,7 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
         result.sequence = {read.sequence_id, read_sequence_position(read.sequence_id, context)};
       },
       [&](const SequenceAssignment& assignment) {
-        const ScopedAssignment role(context.role_id, kInitialRoleId);  // The origin has checked.
-        access.run_on_write_thread([&] { run_operation(assignment, context); });
+        if (!context.distribution->is_origin()) merge_assignment(assignment, context);
       }};
   const auto run_operations = [&] {
     for (const RemoteOperation& operation : operations) {
@@ -342,8 +393,8 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
   }
   override_applier.apply_overrides({});
   if (context.distribution->is_origin()) return result;
-  for (auto& entry : context.distribution->take_operations())
-    result.returned_operations.push_back(std::move(entry.operation));
+  std::ranges::move(take_returned_operations(context),
+                    std::back_inserter(result.returned_operations));
   return result;
 }
 

@@ -29,6 +29,11 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
 ShardList route_nested_plan(const PreparedPlan& plan, std::span<const Value> parameters,
                             ExecutionContext& context);
 
+// Precedes the table locks of `plan`, which uses `shards`, or any shard if there are none. See
+// BranchGate.
+void wait_for_overdue_rows(const PreparedPlan& plan, const ShardList& shards,
+                           const ExecutionContext& context);
+
 // Calls `run_locally` for a utility statement of a routine, and makes the other pairs repeat it if
 // they must.
 ExecutionResult repeat_nested_utility(const StatementData& statement, ExecutionContext& context,

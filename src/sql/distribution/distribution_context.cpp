@@ -89,6 +89,9 @@ void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_v
   gathered_results_.reset();
   gathered_query_.reset();
   row_quotas.clear();
+  allows_paged_scan = false;
+  page_size = copy_line_number = 0;
+  copy_table_id = kNoObject;
   thrown_signal_ = {};
   next_copy_pair.reset();
   batch_addresses_.clear();
@@ -170,6 +173,18 @@ void DistributionContext::lock_own_shards(std::span<const ShardNumber> shards,
   for (const ShardNumber shard : shards) require_owner(shard, lock_shard(shard, context));
 }
 
+void DistributionContext::lock_all_shards(const ExecutionContext& context) {
+  if (!is_locking(context)) return;
+  may_change_map = false;
+  context.access.get_locks().lock_range(kShardLockSpace, make_prefix_range(kShardLockKeyPrefix),
+                                        LockMode::kAccessShare);
+}
+
+void DistributionContext::lock_any_shard(const ExecutionContext& context) {
+  if (is_locking(context))
+    context.access.get_locks().lock_key(kShardLockSpace, kAnyShardLockKey, LockMode::kAccessShare);
+}
+
 bool DistributionContext::lock_pair_list(const ExecutionContext& context) {
   if (!pair_list_map_) {
     if (is_locking(context)) {
@@ -222,8 +237,9 @@ void DistributionContext::require_locks() {
   throw_signal(sqlstate::kLocksRequired, "statement must run under two-phase locking");
 }
 
-std::span<const std::string_view> DistributionContext::require_rows(
-    RemoteOperation query, const ExecutionContext& context) {
+std::span<const std::string_view> DistributionContext::require_rows(RemoteOperation query,
+                                                                    const ExecutionContext& context,
+                                                                    std::optional<PairIndex> pair) {
   if (gathered_results_) {
     gathered_query_ = std::move(query);
     return *gathered_results_;
@@ -231,7 +247,7 @@ std::span<const std::string_view> DistributionContext::require_rows(
   if (!is_locking(context) && !has_global_snapshot) require_locks();
   lock_pair_list(context);
   check_can_send();
-  operations_ = {{std::nullopt, std::move(query)}};
+  operations_ = {{pair, std::move(query)}};
   throw_signal(sqlstate::kRowsRequired, "statement needs the rows of other pairs");
 }
 
@@ -241,6 +257,10 @@ void DistributionContext::require_rows_again(RowQuotas quotas, const ExecutionCo
   gathered_results_.reset();
   require_rows(std::move(query), context);
   HOLDFAST_UNREACHABLE();
+}
+
+void DistributionContext::require_all_candidates(const ExecutionContext& context) {
+  require_rows_again({{own_pair_, {.locks_all_candidates = true}}}, context);
 }
 
 void DistributionContext::require_operation(RemoteOperation operation,
@@ -276,7 +296,14 @@ void DistributionContext::add_operation(PairIndex pair, RemoteOperation operatio
 void DistributionContext::add_assignment(const SequenceAssignment& assignment, TreeId counter_id,
                                          const ExecutionContext& context) {
   const std::size_t earlier_count = operations_.size();
-  add_operation(assignment, context);
+  if (role_ != Role::kParticipant || is_in_ddl()) {
+    add_operation(assignment, context);
+  } else if (SequenceAssignment* earlier = find_returned_assignment(assignment.sequence_id)) {
+    *earlier = {assignment.sequence_id, assignment.position,
+                assignment.may_move_back || earlier->may_move_back};
+  } else {
+    add_operation(own_pair_, assignment);
+  }
   if (operations_.size() > earlier_count) operations_.back().counter_id = counter_id;
 }
 
@@ -286,9 +313,11 @@ void DistributionContext::add_row_change(std::optional<PairIndex> pair, const Ro
   may_change_map = false;
   check_can_send();
   const std::uint32_t depth = get_nesting_depth(context);
-  if (first_open_index_ < operations_.size() &&
-      std::get<RowBatch>(operations_.back().operation).nesting_depth != depth)
-    end_row_batches();
+  if (first_open_index_ < operations_.size()) {
+    const auto& last_batch = std::get<RowBatch>(operations_.back().operation);
+    if (last_batch.nesting_depth != depth || last_batch.role_id != context.role_id)
+      end_row_batches();
+  }
   const std::span open_batches = std::span(operations_).subspan(first_open_index_);
   const auto batch = std::ranges::find(open_batches, pair, &AddressedOperation::pair);
   if (batch == open_batches.end()) batch_addresses_[depth].insert(pair);
@@ -297,7 +326,10 @@ void DistributionContext::add_row_change(std::optional<PairIndex> pair, const Ro
           ? *batch
           : operations_.emplace_back(AddressedOperation{
                 pair, RowBatch{.nesting_depth = depth,
-                               .defers_self_references = has_later_rows && depth == 0}});
+                               .defers_self_references = has_later_rows && depth == 0,
+                               .role_id = context.role_id,
+                               .user_name = std::string(context.user_name),
+                               .copy_table_id = copy_table_id}});
   std::string& changes = std::get<RowBatch>(target.operation).changes;
   const std::size_t earlier_size = changes.size();
   append_encoded(changes, change);
@@ -309,8 +341,10 @@ void DistributionContext::end_statement(const ExecutionContext& context) {
   const auto addresses = batch_addresses_.extract(get_nesting_depth(context));
   if (!addresses) return;
   for (const std::optional<PairIndex>& pair : addresses.mapped()) {
-    operations_.push_back(
-        {pair, RowBatch{.nesting_depth = addresses.key(), .ends_statement = true}});
+    operations_.push_back({pair, RowBatch{.nesting_depth = addresses.key(),
+                                          .ends_statement = true,
+                                          .role_id = context.role_id,
+                                          .user_name = std::string(context.user_name)}});
   }
   end_row_batches();
 }
@@ -335,6 +369,14 @@ bool DistributionContext::has_assignment(TreeId counter_id) const {
     return entry.counter_id == counter_id &&
            std::get<SequenceAssignment>(entry.operation).may_move_back;
   });
+}
+
+SequenceAssignment* DistributionContext::find_returned_assignment(ObjectId sequence_id) {
+  for (AddressedOperation& entry : operations_) {
+    auto* assignment = std::get_if<SequenceAssignment>(&entry.operation);
+    if (assignment != nullptr && assignment->sequence_id == sequence_id) return assignment;
+  }
+  return nullptr;
 }
 
 void DistributionContext::set_key_check(const StatementPlan& plan, const ExecutionContext& context,

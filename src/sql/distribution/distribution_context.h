@@ -19,6 +19,8 @@
 
 namespace holdfast::sql {
 
+class BranchGate;
+
 // Returns nothing if `type` cannot be that of a shard key.
 std::optional<ShardKeyKind> find_shard_key_kind(TypeId type);
 
@@ -54,6 +56,14 @@ class DistributionContext final : public IdSource {
     // The assigned settings when it was added. Null: no setting has changed since.
     std::shared_ptr<const OperationSettings> settings;
     std::optional<TreeId> counter_id;  // Of a SequenceAssignment.
+  };
+
+  struct ConsumedRow {
+    std::size_t claim_index = 0;
+    PairIndex pair{};
+    std::string key;
+
+    friend auto operator<=>(const ConsumedRow&, const ConsumedRow&) = default;
   };
 
   struct Destination {
@@ -112,6 +122,10 @@ class DistributionContext final : public IdSource {
   const ShardMap& lock_shard(ShardNumber shard, const ExecutionContext& context);
   // Follows a plan's table locks. Locks `shards`, and redirects the step unless they are here.
   void lock_own_shards(std::span<const ShardNumber> shards, const ExecutionContext& context);
+  // Keeps every shard from leaving or reaching this pair until the transaction ends.
+  void lock_all_shards(const ExecutionContext& context);
+  // For a participant that uses rows without locking their shards. See may_have_used_rows().
+  static void lock_any_shard(const ExecutionContext& context);
   // Keeps the active pairs unchanged until the transaction ends. Returns whether there is another.
   bool lock_pair_list(const ExecutionContext& context);
   // Returns true only if the transaction can rely on that.
@@ -125,11 +139,17 @@ class DistributionContext final : public IdSource {
   // Throws kLocksRequired, and the step starts again under two-phase locking.
   [[noreturn]] void require_locks();
   // Returns the other pairs' encoded OperationResults of `query`. The first time, it throws
-  // kRowsRequired instead, and the step starts again once they have arrived.
+  // kRowsRequired instead, and the step starts again once they have arrived. With `pair`, only that
+  // one is asked.
   std::span<const std::string_view> require_rows(RemoteOperation query,
-                                                 const ExecutionContext& context);
+                                                 const ExecutionContext& context,
+                                                 std::optional<PairIndex> pair = {});
   // Repeats the RepeatedStatement of require_rows() with `quotas`, and throws kRowsRequired.
   [[noreturn]] void require_rows_again(RowQuotas quotas, const ExecutionContext& context);
+  // Likewise, with RowQuota::locks_all_candidates.
+  [[noreturn]] void require_all_candidates(const ExecutionContext& context);
+  // Returns false in a later step of the query, which has already returned rows.
+  [[nodiscard]] bool can_require_rows_again() const { return gathered_query_.has_value(); }
   // Throws kRowsRequired. The step starts again once the other pairs have run `operation`, and this
   // pair has run what they return and then `continuation`.
   [[noreturn]] void require_operation(RemoteOperation operation,
@@ -138,7 +158,8 @@ class DistributionContext final : public IdSource {
   // For every other pair. Has no effect unless is_origin().
   void add_operation(RemoteOperation operation, const ExecutionContext& context);
   void add_operation(PairIndex pair, RemoteOperation operation);
-  // Like the first, for a setval of `counter_id`.
+  // Like the first, for a setval of `counter_id`. A participant returns the latest one to the
+  // origin; see returned_setvals.h.
   void add_assignment(const SequenceAssignment& assignment, TreeId counter_id,
                       const ExecutionContext& context);
   // This pair runs `operation` in a further step of the statement, after the others have run
@@ -157,6 +178,7 @@ class DistributionContext final : public IdSource {
   void roll_back_operations(std::size_t mark);
   // Returns whether an operation sets the counter of every other pair, whatever its position there.
   [[nodiscard]] bool has_assignment(TreeId counter_id) const;
+  [[nodiscard]] SequenceAssignment* find_returned_assignment(ObjectId sequence_id);
   // Later row changes follow all present operations.
   void end_row_batches() { first_open_index_ = operations_.size(); }
 
@@ -172,6 +194,7 @@ class DistributionContext final : public IdSource {
   Value choose_value(const Value& own_value);
   TreeId choose_id(TreeId next_id) override;
 
+  const BranchGate* gate = nullptr;    // Null for an inspector.
   bool needs_global_snapshot = false;  // Both describe the transaction.
   bool has_global_snapshot = false;
   bool may_change_map = false;         // The step has used no shard and no other pair.
@@ -184,6 +207,8 @@ class DistributionContext final : public IdSource {
   bool has_later_rows = false;   // That COPY has further steps.
   bool has_drawn_value = false;  // From a sequence, since the session's last reply.
   bool is_changing_map = false;  // The step may then route nothing else.
+  ObjectId copy_table_id{};      // Its target, and its current line.
+  std::uint64_t copy_line_number = 0;
   // A COPY TO that can continue on another pair runs on each in turn, from the first on.
   bool can_continue_copy = false;
   bool is_copy_continued = false;
@@ -193,7 +218,13 @@ class DistributionContext final : public IdSource {
   int subtransaction_depth = 0;
   // Set while DDL runs. The origin records its choices, and a participant repeats them.
   DdlChoices* ddl_choices = nullptr;
-  RowQuotas row_quotas;  // With which the step's rows are gathered.
+  RowQuotas row_quotas;                 // With which the step's rows are gathered.
+  std::set<ConsumedRow> consumed_rows;  // See claim_tracing.h.
+  bool is_opening_query = false;        // It runs only in later steps.
+  // See paged_scan.h for these three. The session sets the first for a query that it can continue.
+  bool allows_paged_scan = false;
+  std::size_t page_size = 0;
+  std::optional<PausedScan> paused_scan;  // Set by SplitPlan::run_fragments().
   // Of sequences whose positions on the other pairs arrive only after this step.
   std::vector<TreeId> unaligned_counter_ids;
 

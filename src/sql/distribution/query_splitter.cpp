@@ -10,6 +10,8 @@
 #include "common/scoped_assignment.h"
 #include "sql/binder/call_builder.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/distribution/claim_followers.h"
+#include "sql/distribution/claim_tracing.h"
 #include "sql/distribution/key_facts.h"
 #include "sql/distribution/row_claims.h"
 #include "sql/functions/routine_calls.h"
@@ -118,9 +120,11 @@ const TableRelation* find_driving_table(const Relation& relation) {
 
 class QuerySplitter {
  public:
-  explicit QuerySplitter(BinderState& binder) : binder_(binder), statement_(binder.statement) {}
+  QuerySplitter(BinderState& binder, QueryPart& part)
+      : binder_(binder), statement_(binder.statement), part_(part) {}
 
   std::vector<BoundQueryPtr> split_statement() {
+    choose_claim_method();
     for (const BoundCtePtr& cte : statement_.ctes) split_query(*cte->query);
     split_query(*statement_.query);
     return std::move(fragments_);
@@ -131,14 +135,32 @@ class QuerySplitter {
   [[nodiscard]] const BoundQuery* get_claiming_query() const { return claiming_query_; }
 
  private:
-  // `is_claimed`: each row of `query` is a part of one of the claiming query's.
+  // Running a claiming query alone needs no keys and repeats nothing else, but ignores whether the
+  // statement reaches it.
+  void choose_claim_method() {
+    const std::vector<BoundQuery*> queries = list_claiming_queries(binder_);
+    const auto runs_alone = [&](BoundQuery* query) { return can_claim_rows(binder_, *query); };
+    const auto sole_query = std::ranges::find_if(queries, runs_alone);
+    const bool covers_all = queries.size() == 1 && sole_query != queries.end();
+    if (covers_all) followers_ = find_followers(binder_, **sole_query);
+    for (TableRelation* follower : followers_)
+      follower->lock = find_skipping_table(*queries[0]->from)->lock;
+    part_.is_traced =
+        !queries.empty() &&
+        (!covers_all || (followers_.empty() && is_in_subquery(binder_, **sole_query))) &&
+        can_trace_claims(binder_, queries);
+    if (!part_.is_traced && sole_query != queries.end()) claiming_query_ = *sole_query;
+  }
+
+  // `is_claimed`: each row of `query` is a part of one of a claiming query's.
   void split_query(BoundQuery& query, bool is_claimed = false) {
     binder_.check_interrupts();
-    if (claims_.empty() && !is_claiming_ && can_claim_rows(binder_, query)) {
-      claiming_query_ = &query;
-      is_claimed = true;
-    }
-    const ScopedAssignment claiming(is_claiming_, is_claiming_ || is_claimed);
+    const bool is_traced = part_.is_traced && !is_claimed && !query.has_write() &&
+                           !query.is_aggregated && query.windows.empty() &&
+                           query.generator_levels.empty() && query.distinct_keys.empty();
+    is_claimed |= is_traced || &query == claiming_query_;
+    std::vector<Claim> own_claims;
+    const ScopedAssignment claims(open_claims_, is_traced ? &own_claims : open_claims_);
     ExpressionList conjuncts;
     for (const ExpressionPtr& condition : query.conditions) append_conjuncts(condition, conjuncts);
     query.conditions = std::move(conjuncts);
@@ -147,9 +169,21 @@ class QuerySplitter {
       split_relation(query, query.from, /*is_filtered=*/true, is_claimed);
     } else if (!split_aggregation(query, fragment)) {
       query.conditions.clear();
-      gather_rows(query, query.from, add_limit(query, fragment), is_claimed);
+      gather_rows(query, query.from, add_limit(query, fragment, is_claimed), is_claimed);
     }
     visit_expressions(query, [this](ExpressionPtr& value) { split_subqueries(*value); });
+    if (!own_claims.empty()) finish_traced_query(query, own_claims);
+  }
+
+  void finish_traced_query(BoundQuery& query, std::span<const Claim> claims) {
+    const std::size_t first_index = claims_.size();
+    claims_.insert(claims_.end(), claims.begin(), claims.end());
+    if (part_.fragment_index) return;
+    if (part_.variant == QueryPart::Variant::kAfterTrace)
+      part_.has_confirmation |= confirm_conditions(binder_, query, claims);
+    if (part_.variant != QueryPart::Variant::kForQuotas) return;
+    if (&query == statement_.query.get()) remove_statement_effects(binder_);
+    record_consumed_rows(binder_, query, claims_, first_index);
   }
 
   void split_subqueries(const Expression& expression) {
@@ -194,11 +228,11 @@ class QuerySplitter {
 
   void split_derived_query(QueryRelation& node, bool is_claimed) {
     BoundQuery& query = *node.query;
-    is_claimed &= passes_each_row(query);
-    const std::size_t earlier_count = claims_.size();
+    is_claimed &= passes_each_row(query) && !(part_.is_traced && query.has_locking_clause);
+    const std::size_t earlier_count = open_claims_->size();
     split_query(query, is_claimed);
     if (!is_claimed) return;
-    for (Claim& claim : std::span(claims_).subspan(earlier_count)) {
+    for (Claim& claim : std::span(*open_claims_).subspan(earlier_count)) {
       for (ExpressionPtr* value : {&claim.pair, &claim.key}) {
         query.outputs.push_back(*value);
         query.columns.push_back({{}, (*value)->type_id});
@@ -237,16 +271,16 @@ class QuerySplitter {
     return is_local;
   }
 
-  static bool is_skipping_locked(const BoundQuery& fragment) {
-    const std::optional<RowLock>& lock = find_driving_table(*fragment.from)->lock;
-    return lock && lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked;
+  [[nodiscard]] bool has_follower(const BoundQuery& fragment) const {
+    return std::ranges::count(followers_, find_skipping_table(*fragment.from)) > 0;
   }
 
   // No pair need send more rows than the query returns.
-  BoundQuery add_limit(const BoundQuery& query, const BoundQuery& fragment) {
-    const bool has_claims = &query == claiming_query_ && is_skipping_locked(fragment);
-    if (!query.limit || (query.offset && !has_claims) || query.is_aggregated ||
-        !query.windows.empty() || !query.generator_levels.empty() || !query.distinct_keys.empty()) {
+  BoundQuery add_limit(const BoundQuery& query, const BoundQuery& fragment, bool is_claimed) {
+    const bool has_claims = is_claimed && find_skipping_table(*fragment.from) != nullptr;
+    if (!query.limit || (query.offset && !has_claims) || has_follower(fragment) ||
+        query.is_aggregated || !query.windows.empty() || !query.generator_levels.empty() ||
+        !query.distinct_keys.empty()) {
       return fragment;
     }
     const auto has_subquery = [](const SortExpression& key) {
@@ -273,24 +307,28 @@ class QuerySplitter {
       slots.push_back(slot);
       fragment.outputs.push_back(reference);
     }
-    if (is_claimed && is_skipping_locked(fragment)) {
+    const TableRelation* table = find_skipping_table(*fragment.from);
+    const bool is_follower = has_follower(fragment);
+    if (table != nullptr && (is_claimed || is_follower)) {
       const PairIndex pair = binder_.context.execution.distribution->get_own_pair();
-      const Slot key_slot = find_driving_table(*fragment.from)->get_key_slot();
       const auto add_column = [&](ExpressionPtr value) {
         return make_slot_like(slots.emplace_back(statement_.allocate_slot()),
                               *fragment.outputs.emplace_back(std::move(value)));
       };
-      claims_.push_back(
-          {.fragment_index = fragments_.size(),
-           .pair = add_column(make_constant(Value::from_integer(to_integer(pair)), TypeId::kInt4)),
-           .key = add_column(make_slot(key_slot, TypeId::kBytea))});
+      Claim claim{
+          .fragment_index = fragments_.size(),
+          .pair = add_column(make_constant(Value::from_integer(to_integer(pair)), TypeId::kInt4)),
+          .key = add_column(make_slot(table->get_key_slot(), TypeId::kBytea)),
+          .slots = assigned_slots};
+      is_follower ? part_.follower_indexes.push_back(claim.fragment_index)
+                  : open_claims_->push_back(std::move(claim));
     }
     relation = add_fragment(std::move(fragment), std::move(slots));
   }
 
   // Makes each pair aggregate its own rows. `query` then reads the combined groups.
   bool split_aggregation(BoundQuery& query, BoundQuery fragment) {
-    if (!query.is_aggregated ||
+    if (!query.is_aggregated || has_follower(fragment) ||
         std::ranges::any_of(query.aggregates, &std::string_view::empty, find_combining_name)) {
       return false;
     }
@@ -354,31 +392,36 @@ class QuerySplitter {
 
   BinderState& binder_;
   BoundStatement& statement_;
+  QueryPart& part_;
   bool may_change_setting_ = may_change_setting(statement_);
   std::vector<BoundQueryPtr> fragments_;
   std::set<std::uint32_t> split_subquery_indexes_;
-  const BoundQuery* claiming_query_ = nullptr;  // The latest candidate, until one has claims.
-  bool is_claiming_ = false;                    // That query is being split.
+  const BoundQuery* claiming_query_ = nullptr;  // Null if the statement is traced.
+  std::vector<TableRelation*> followers_;
   std::vector<Claim> claims_;
+  std::vector<Claim>* open_claims_ = &claims_;  // Of the claiming query that is being split.
 };
 
 }  // namespace
 
 void select_query_part(BinderState& binder, QueryPart& part) {
-  QuerySplitter splitter(binder);
+  part = {part.fragment_index, part.variant};
+  QuerySplitter splitter(binder, part);
   const std::vector<BoundQueryPtr> fragments = splitter.split_statement();
   const std::vector<Claim>& claims = splitter.get_claims();
   part.fragment_count = fragments.size();
-  part.claim_indexes.clear();
   for (const Claim& claim : claims) part.claim_indexes.push_back(claim.fragment_index);
+  const bool is_for_quotas = part.variant == QueryPart::Variant::kForQuotas;
   if (part.fragment_index) {
     binder.statement.query = fragments.at(*part.fragment_index);
     binder.statement.ctes.clear();
-    if (part.is_for_quotas) apply_quota(binder, *binder.statement.query);
+    if (is_for_quotas) apply_quota(binder, *binder.statement.query, part.is_traced);
     return;
   }
   binder.literals.resize(fragments.size(), {.type_id = TypeId::kBytea});
-  if (part.is_for_quotas) select_claimed_rows(binder, *splitter.get_claiming_query(), claims);
+  if (!is_for_quotas) return;
+  part.is_traced ? remove_statement_effects(binder)
+                 : select_claimed_rows(binder, *splitter.get_claiming_query(), claims);
 }
 
 std::vector<const Function*> list_merge_functions() { return {&get_gather_function()}; }

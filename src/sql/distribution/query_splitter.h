@@ -4,6 +4,7 @@
 // and one pair runs the rest of the query on the union of the results.
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <vector>
 
@@ -15,11 +16,21 @@ namespace holdfast::sql {
 struct QueryPart {
   // Absent: the rest. It has one literal for each fragment: its rows, in types/storage_encoding.h.
   std::optional<std::size_t> fragment_index;
-  // Selects instead a variant for the quotas of SplitPlan: see apply_quota() for a fragment, and
-  // select_claimed_rows() for the rest.
-  bool is_for_quotas = false;
-  std::size_t fragment_count = 0;          // These two are outputs.
-  std::vector<std::size_t> claim_indexes;  // Of the fragments that need quotas.
+  enum class Variant : std::uint8_t {
+    kPlain,
+    // For the quotas of SplitPlan: see apply_quota() for a fragment. The rest finds the consumed
+    // rows, by select_claimed_rows() or as the trace of claim_tracing.h.
+    kForQuotas,
+    kAfterTrace,  // Only for the rest; see confirm_conditions().
+  };
+  Variant variant = Variant::kPlain;
+
+  // The remaining fields are outputs.
+  std::size_t fragment_count = 0;
+  std::vector<std::size_t> claim_indexes;     // Of the fragments that need quotas.
+  std::vector<std::size_t> follower_indexes;  // See claim_followers.h.
+  bool is_traced = false;
+  bool has_confirmation = false;  // Of kAfterTrace.
 };
 
 // Replaces the statement's query with `part`. Equal catalogs give equal parts. Precondition: the

@@ -23,6 +23,7 @@ struct RowChange {
   std::optional<std::string_view> new_key;  // Absent for a deletion.
   std::string_view new_value;
   std::optional<std::uint64_t> layout_hash;  // See pair_fence.h.
+  std::uint64_t line_number = 0;             // In the input of a COPY. 0: none.
 };
 
 // Consecutive changes of one statement. Those of the statements that it calls may lie between its
@@ -32,6 +33,9 @@ struct RowBatch {
   std::string changes;  // Encoded RowChanges.
   bool ends_statement = false;
   bool defers_self_references = false;  // See ForeignKeyEnforcer.
+  RoleId role_id{};                     // These two follow SECURITY DEFINER.
+  std::string user_name;
+  ObjectId copy_table_id{};  // The target of the COPY whose lines the changes name.
 };
 
 // What the first pair has chosen for a DDL statement, so that all pairs get equal catalogs.
@@ -48,6 +52,9 @@ struct DdlChoices {
 struct RowQuota {
   std::int64_t row_count = 0;
   std::map<std::uint64_t, std::vector<std::string>> keys;  // By the index of their Claim.
+  // These two are for a traced statement, and only in the origin's entry.
+  std::vector<std::uint64_t> row_hashes;  // Of the candidates that have those keys on any pair.
+  bool locks_all_candidates = false;      // Every pair ignores its quota.
 };
 
 using RowQuotas = std::map<PairIndex, RowQuota>;
@@ -73,6 +80,14 @@ struct RepeatedStatement {
   DdlChoices choices;
   std::map<ObjectId, std::uint64_t> layout_hashes;  // Of a query's tables; see pair_fence.h.
   RowQuotas row_quotas;
+  std::size_t page_size = 0;  // Of a paged scan. 0: the pair returns all of its rows.
+};
+
+// See paged_scan.h. As an operation, it asks `pair` for the next page.
+struct PausedScan {
+  PairIndex pair{};
+  WriteId write_id_limit{};  // The scan sees none of the transaction's later writes.
+  std::string position;
 };
 
 // Up to the next one, the operations run with these values instead of the connection's, which are
@@ -208,13 +223,16 @@ using RemoteOperation =
                  ForwardedNotification, ClockRead, ClockAdvance, MapReplacement, ShardReservation,
                  MovedRows, ShardTransfer, PairListLock, CopiedEntries, PairCopy, PairRemoval,
                  SequenceAdvance, ObjectIdRead, ObjectIdAdvance, RepairStart, RepairCopy,
-                 RepairedRows, LossAcceptance, SettingOverrides>;
+                 RepairedRows, LossAcceptance, SettingOverrides, PausedScan>;
 
 struct OperationResult {
-  bool needs_prepare = false;   // See RemoteBranch. It is first, so that it can be decoded alone.
+  // These two are first, so that they can be decoded alone.
+  bool needs_prepare = false;   // See RemoteBranch.
+  std::string session_changes;  // See request/session_changes.h.
   std::uint64_t row_count = 0;  // What a RepeatedStatement adds to the count of its command tag.
   std::vector<std::string> fragment_rows;      // See SplitPlan::run_fragments().
   RowQuotas row_quotas;                        // Those of the statement.
+  std::optional<PausedScan> paused_scan;       // It has the rows after `fragment_rows`.
   std::optional<SequenceAssignment> sequence;  // Answers a SequenceRead.
   std::optional<WallTime> clock_time;          // Answers a ClockRead.
   // The origin runs or routes these, such as new rows of shards that have left by `map_version`.

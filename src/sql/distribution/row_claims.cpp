@@ -3,11 +3,70 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/fiber.h"
 #include "sql/binder/call_builder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/distribution/key_facts.h"
 
 namespace holdfast::sql {
+namespace {
+
+bool is_skipping_locked(const TableRelation& table) {
+  return table.table->shard_column != 0 && table.lock &&
+         table.lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked;
+}
+
+// Enters derived tables, but no subquery.
+bool has_skipping_table(const Relation& relation) {
+  check_stack_depth();
+  const auto test_input = [](const RelationPtr& input) { return has_skipping_table(*input); };
+  if (const auto* table = std::get_if<TableRelation>(&relation.node))
+    return is_skipping_locked(*table);
+  if (const auto* derived = std::get_if<QueryRelation>(&relation.node))
+    return test_input(derived->query->from);
+  if (const auto* join = std::get_if<OuterJoin>(&relation.node))
+    return test_input(join->left) || test_input(join->right);
+  const auto* join = std::get_if<InnerJoin>(&relation.node);
+  return join != nullptr && std::ranges::any_of(join->inputs, test_input);
+}
+
+}  // namespace
+
+const TableRelation* find_skipping_table(const Relation& relation) {
+  check_stack_depth();
+  if (const auto* table = std::get_if<TableRelation>(&relation.node))
+    return is_skipping_locked(*table) ? table : nullptr;
+  if (const auto* join = std::get_if<OuterJoin>(&relation.node))
+    return join->kind != JoinKind::kFull ? find_skipping_table(*join->left) : nullptr;
+  if (const auto* join = std::get_if<InnerJoin>(&relation.node)) {
+    for (const RelationPtr& input : join->inputs) {
+      if (const TableRelation* table = find_skipping_table(*input)) return table;
+    }
+  }
+  return nullptr;
+}
+
+std::vector<BoundQuery*> list_claiming_queries(BinderState& binder) {
+  std::vector<BoundQuery*> queries;
+  const auto visit_query = [&](BoundQuery& query, const KeyFacts&) {
+    if (query.has_locking_clause && has_skipping_table(*query.from)) queries.push_back(&query);
+  };
+  KeyFactWalker(binder.statement, binder.context.execution.access,
+                {[](const TableRelation&, const KeyFacts&) {}, visit_query})
+      .walk_statement();
+  return queries;
+}
+
+bool is_in_subquery(BinderState& binder, const BoundQuery& query) {
+  bool is_found = false;
+  KeyFactWalker walker(binder.statement, binder.context.execution.access,
+                       {[](const TableRelation&, const KeyFacts&) {},
+                        [&](BoundQuery& part, const KeyFacts&) { is_found |= &part == &query; }});
+  for (const BoundSubquery& subquery : binder.statement.subqueries) {
+    if (subquery.query) walker.walk_query(*subquery.query, {});
+  }
+  return is_found;
+}
 
 ExpressionPtr make_literal_reference(const BinderState& binder, std::size_t index, TypeId type) {
   return make_expression(
@@ -60,13 +119,18 @@ ExpressionPtr make_consumed_row_count(BinderState& binder, const BoundQuery& que
                                                          {query.offset, make_count(0)})));
 }
 
-void apply_quota(BinderState& binder, BoundQuery& fragment) {
+void apply_quota(BinderState& binder, BoundQuery& fragment, bool is_traced) {
   binder.literals.resize(1, {.type_id = TypeId::kInt8});
   binder.literals.resize(2, {.type_id = TypeId::kByteaArray});
-  if (fragment.limit) {
+  if (fragment.limit && !is_traced) {
     fragment.limit = make_literal_reference(binder, 0, TypeId::kInt8);
     return;
   }
+  // A join may have several rows for each key, and ties among them.
+  const auto* join = std::get_if<InnerJoin>(&fragment.from->node);
+  if (join == nullptr || join->inputs.size() > 1 ||
+      !std::holds_alternative<TableRelation>(join->inputs[0]->node))
+    fragment.limit = nullptr;
   const ExpressionPtr& key = fragment.outputs.back();
   fragment.conditions.push_back(
       make_expression({.kind = ExpressionKind::kAny,

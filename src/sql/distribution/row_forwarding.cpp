@@ -60,6 +60,7 @@ void apply_copied_change(const RowChange& change, const Row& new_row, TableWrite
 void send_change(std::optional<PairIndex> pair, const TableDefinition& table, RowChange change,
                  ExecutionContext& context) {
   change.layout_hash = hash_unverified_layout(table, context);
+  if (context.caller == nullptr) change.line_number = context.distribution->copy_line_number;
   context.distribution->add_row_change(pair, change, context);
 }
 
@@ -68,6 +69,7 @@ void send_change(std::optional<PairIndex> pair, const TableDefinition& table, Ro
 void route_copy_piece(const TableDefinition& table, bool is_last, ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
   distribution.has_later_rows = !is_last;
+  distribution.copy_table_id = table.id;
   if (table.shard_column == 0) keep_insertion_order(table, distribution);
 }
 
@@ -184,35 +186,54 @@ RowBatchApplier::RowBatchApplier(ExecutionContext& context, OperationResult& res
 RowBatchApplier::~RowBatchApplier() = default;
 
 void RowBatchApplier::apply_batch(const RowBatch& batch) {
-  DistributionContext& distribution = *context_.distribution;
   const ScopedAssignment applying(context_.is_applying_rows, true);
+  const ScopedAssignment role(context_.role_id, batch.role_id);
+  const ScopedAssignment user_name(context_.user_name, std::string_view(batch.user_name));
+  context_.distribution->copy_table_id = batch.copy_table_id;
   std::unique_ptr<OpenStatement>& statement = statements_by_depth_[batch.nesting_depth];
   if (!statement) statement = std::make_unique<OpenStatement>(context_);
   if (batch.defers_self_references) statement->foreign_keys.defer_self_references();
-  RowBatch returned_batch;
+  RowBatch returned_batch{
+      .role_id = batch.role_id, .user_name = batch.user_name, .copy_table_id = batch.copy_table_id};
+  const TablePtr copy_table = batch.copy_table_id != kNoObject
+                                  ? CatalogReader(context_).find_table(batch.copy_table_id)
+                                  : nullptr;
   for (Decoder decoder(batch.changes); !decoder.is_at_end();
        statement->runtime.check_interrupts()) {
     const auto change = decoder.read_value<RowChange>();
-    TableWriter& writer = statement->writers.get_writer(change.table_id);
-    const Row row = decode_new_row(change, writer);
-    if (writer.get_table().shard_column == 0) {
-      apply_copied_change(change, row, writer, context_.access);
-      continue;
-    }
-    const ShardNumber shard = find_row_shard(writer.get_table(), row);
-    const ShardMap& map = distribution.lock_shard(shard, context_);
-    if (const PairIndex owner = map.get_owner(shard); owner == distribution.get_own_pair()) {
-      writer.insert_completed_row({}, row);  // Each pair numbers its rows without a primary key.
-    } else if (distribution.is_origin()) {
-      distribution.add_row_change(owner, change, context_);
-    } else {
-      append_encoded(returned_batch.changes, change);
-      result_.map_version = map.version;
+    try {
+      apply_change(change, statement->writers.get_writer(change.table_id), returned_batch);
+    } catch (SqlException& exception) {
+      if (change.line_number > 0 && copy_table) {
+        exception.get_error().context =
+            fmt::format("COPY {}, line {}", copy_table->name, change.line_number);
+      }
+      throw;
     }
   }
   if (!returned_batch.changes.empty())
     result_.returned_operations.emplace_back(std::move(returned_batch));
   if (batch.ends_statement) finish_statement(batch.nesting_depth);
+}
+
+void RowBatchApplier::apply_change(const RowChange& change, TableWriter& writer,
+                                   RowBatch& returned_batch) {
+  DistributionContext& distribution = *context_.distribution;
+  const Row row = decode_new_row(change, writer);
+  if (writer.get_table().shard_column == 0) {
+    DistributionContext::lock_any_shard(context_);  // For its foreign key actions.
+    return apply_copied_change(change, row, writer, context_.access);
+  }
+  const ShardNumber shard = find_row_shard(writer.get_table(), row);
+  const ShardMap& map = distribution.lock_shard(shard, context_);
+  if (const PairIndex owner = map.get_owner(shard); owner == distribution.get_own_pair()) {
+    writer.insert_completed_row({}, row);  // Each pair numbers its rows without a primary key.
+  } else if (distribution.is_origin()) {
+    distribution.add_row_change(owner, change, context_);
+  } else {
+    append_encoded(returned_batch.changes, change);
+    result_.map_version = map.version;
+  }
 }
 
 void RowBatchApplier::finish_statements() {

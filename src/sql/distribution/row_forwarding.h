@@ -74,6 +74,7 @@ class RowBatchApplier {
  private:
   struct OpenStatement;
 
+  void apply_change(const RowChange& change, TableWriter& writer, RowBatch& returned_batch);
   void finish_statement(std::uint32_t nesting_depth);
 
   ExecutionContext& context_;

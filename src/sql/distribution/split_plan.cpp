@@ -2,8 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <array>
 
+#include "common/digest.h"
+#include "sql/distribution/paged_scan.h"
 #include "sql/distribution/query_splitter.h"
 #include "sql/types/storage_encoding.h"
 
@@ -53,6 +56,81 @@ void run_without_keeping_locks(PreparedPlan& plan, std::span<const Value> parame
   });
 }
 
+bool locks_all_candidates(const RowQuotas& quotas) {
+  return !quotas.empty() && quotas.begin()->second.locks_all_candidates;
+}
+
+// Calls `visit(row, pair, key)` for each encoded row of the fragment of a Claim.
+void visit_claim_rows(std::string_view bytes, const PreparedPlan& fragment_plan,
+                      const auto& visit) {
+  for (Row row(fragment_plan.get_plan().columns->size()); !bytes.empty();) {
+    const std::string_view start = bytes;
+    for (Value& value : row) read_stored_value(bytes, value);
+    visit(start.substr(0, start.size() - bytes.size()),
+          static_cast<PairIndex>(row[row.size() - 2].get_integer()), row.back().get_string());
+  }
+}
+
+// Returns the sorted hashes of the rows of the claims that `is_included`.
+std::vector<std::uint64_t> hash_claim_rows(const SplitPlan& plan, std::span<const Value> rows,
+                                           ExecutionContext& context, const auto& is_included) {
+  std::vector<std::uint64_t> hashes;
+  for (std::size_t claim_index = 0; claim_index < plan.claim_indexes.size(); ++claim_index) {
+    const std::size_t index = plan.claim_indexes[claim_index];
+    visit_claim_rows(rows[index].get_string(), *plan.fragment_plans[index],
+                     [&](std::string_view row, PairIndex pair, std::string_view key) {
+                       context.access.check_interrupts();
+                       if (!is_included({claim_index, pair, std::string(key)})) return;
+                       Digest digest;
+                       digest.add_values(claim_index, row);
+                       hashes.push_back(digest.get_hash());
+                     });
+  }
+  std::ranges::sort(hashes);
+  return hashes;
+}
+
+// Always ends the step, which undoes the effects of the trace.
+[[noreturn]] void trace_statement(const SplitPlan& plan, std::span<const Value> parameters,
+                                  std::span<const Value> rows, ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  // Its conditions would be confirmed when the rows can no longer be gathered again.
+  if (plan.has_confirmation && distribution.is_opening_query)
+    distribution.require_all_candidates(context);
+  distribution.consumed_rows.clear();
+  const bool has_written = context.access.run_on_write_thread([&] {
+    DiscardingSink sink;
+    plan.quota_merge_plan->run_step(parameters, rows, context, sink, {});
+    return context.access.get_writer().has_written_entry();
+  });
+  // Such a condition must also write for the rows that it rejects.
+  if (plan.has_confirmation && (has_written || distribution.has_operations()))
+    distribution.require_all_candidates(context);
+  const auto consumed_rows = std::exchange(distribution.consumed_rows, {});
+  RowQuotas quotas;
+  for (const auto& [claim_index, pair, key] : consumed_rows)
+    quotas[pair].keys[claim_index].push_back(key);
+  quotas[distribution.get_own_pair()].row_hashes = hash_claim_rows(
+      plan, rows, context,
+      [&](const DistributionContext::ConsumedRow& row) { return consumed_rows.contains(row); });
+  distribution.require_rows_again(std::move(quotas), context);
+}
+
+PreparedPlanPtr require_traced_rows(const SplitPlan& plan, std::span<const Value> parameters,
+                                    std::span<const Value> rows, ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  const auto has_no_rows = [&](std::size_t index) { return rows[index].get_string().empty(); };
+  if (locks_all_candidates(distribution.row_quotas) ||
+      (distribution.row_quotas.empty() && std::ranges::all_of(plan.claim_indexes, has_no_rows)))
+    return plan.merge_plan;
+  if (distribution.row_quotas.empty()) trace_statement(plan, parameters, rows, context);
+  const auto include_row = [](const DistributionContext::ConsumedRow&) { return true; };
+  if (!std::ranges::includes(hash_claim_rows(plan, rows, context, include_row),
+                             distribution.row_quotas[distribution.get_own_pair()].row_hashes))
+    distribution.require_rows_again({}, context);
+  return plan.traced_merge_plan;
+}
+
 }  // namespace
 
 bool EncodingSink::write_row(std::span<const Value> row) {
@@ -60,41 +138,63 @@ bool EncodingSink::write_row(std::span<const Value> row) {
   for (const Value& value : row) append_stored_value(rows_, value);
   runtime_.charge_memory(rows_.size() - earlier_size);
   check_transfer_size(runtime_.get_charged_size());
-  return true;
+  return rows_.size() < page_size_;
 }
 
 std::vector<std::string> SplitPlan::run_fragments(std::span<const Value> parameters,
                                                   ExecutionContext& context) const {
-  std::vector<std::string> rows;
+  std::vector<std::string> rows(fragment_plans.size());
+  if (const std::size_t size = context.distribution->page_size; size > 0 && rows.size() == 1) {
+    ScanPage page = read_first_page(*fragment_plans[0], parameters, size, context);
+    context.distribution->paused_scan = std::move(page.paused_scan);
+    rows[0] = std::move(page.rows);
+    return rows;
+  }
   EncodingSink sink(context);
   const RowQuotas& quotas = context.distribution->row_quotas;
   const auto quota = quotas.find(context.distribution->get_own_pair());
-  std::size_t claim_index = 0;
   for (std::size_t index = 0; index < fragment_plans.size(); ++index) {
-    const auto quota_plan = quota_fragment_plans.find(index);
-    if (quota_plan == quota_fragment_plans.end()) {
+    if (std::ranges::count(follower_indexes, index) > 0) continue;
+    const auto claim = std::ranges::find(claim_indexes, index);
+    if (claim == claim_indexes.end() || locks_all_candidates(quotas)) {
       fragment_plans[index]->run_step(parameters, {}, context, sink, {});
     } else if (quotas.empty()) {
       run_without_keeping_locks(*fragment_plans[index], parameters, context, sink);
     } else if (quota != quotas.end()) {
-      quota_plan->second->run_step(parameters, make_quota_literals(quota->second, claim_index++),
-                                   context, sink, {});
+      const auto claim_index = static_cast<std::size_t>(claim - claim_indexes.begin());
+      if (traced_merge_plan && !quota->second.keys.contains(claim_index)) continue;
+      quota_fragment_plans.at(index)->run_step(
+          parameters, make_quota_literals(quota->second, claim_index), context, sink, {});
     }
-    rows.push_back(sink.take_rows());
+    rows[index] = sink.take_rows();
+  }
+  if (follower_indexes.empty() || quota == quotas.end()) return rows;
+
+  RowQuota claimed_rows;
+  visit_claim_rows(rows[claim_indexes.at(0)], *fragment_plans[claim_indexes[0]],
+                   [&](std::string_view /*row*/, PairIndex /*pair*/, std::string_view key) {
+                     claimed_rows.keys[0].emplace_back(key);
+                   });
+  for (const std::size_t index : follower_indexes) {
+    quota_fragment_plans.at(index)->run_step(parameters, make_quota_literals(claimed_rows, 0),
+                                             context, sink, {});
+    rows[index] = sink.take_rows();
   }
   return rows;
 }
 
-void SplitPlan::require_locked_rows(std::span<const Value> parameters, std::span<const Value> rows,
-                                    ExecutionContext& context) const {
-  if (!quota_merge_plan) return;
+PreparedPlanPtr SplitPlan::require_locked_rows(std::span<const Value> parameters,
+                                               std::span<const Value> rows,
+                                               ExecutionContext& context) const {
+  if (!quota_merge_plan) return merge_plan;
+  if (traced_merge_plan) return require_traced_rows(*this, parameters, rows, context);
   QuotaSink sink;
   quota_merge_plan->run_step(parameters, rows, context, sink, {});
   DistributionContext& distribution = *context.distribution;
   if (distribution.row_quotas.empty()
           ? sink.quotas.empty()
           : count_rows(sink.quotas) >= count_rows(distribution.row_quotas))
-    return;
+    return merge_plan;
   // If other transactions have taken a pair's candidates meanwhile, the search starts again.
   distribution.require_rows_again(distribution.row_quotas.empty() ? sink.quotas : RowQuotas(),
                                   context);
@@ -120,14 +220,21 @@ std::shared_ptr<const SplitPlan> get_split_plan(const StatementData& statement,
     part.fragment_index = plan.fragment_plans.size();
     plan.fragment_plans.push_back(plan_part());
   }
-  if (!part.claim_indexes.empty()) {
-    part.is_for_quotas = true;
-    for (const std::size_t index : std::vector(part.claim_indexes)) {
-      part.fragment_index = index;
-      plan.quota_fragment_plans[index] = plan_part();
+  plan.claim_indexes = part.claim_indexes;
+  plan.follower_indexes = part.follower_indexes;
+  if (!plan.claim_indexes.empty()) {
+    part.variant = QueryPart::Variant::kForQuotas;
+    for (const auto* indexes : {&plan.claim_indexes, &plan.follower_indexes}) {
+      for (const std::size_t index : *indexes) {
+        part.fragment_index = index;
+        plan.quota_fragment_plans[index] = plan_part();
+      }
     }
     part.fragment_index.reset();
     plan.quota_merge_plan = plan_part();
+    part.variant = QueryPart::Variant::kAfterTrace;
+    if (part.is_traced) plan.traced_merge_plan = plan_part();
+    plan.has_confirmation = part.has_confirmation;
   }
   return whole_plan.split_plan = std::make_shared<const SplitPlan>(std::move(plan));
 }

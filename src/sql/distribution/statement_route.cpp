@@ -3,7 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
+#include "common/fiber.h"
+#include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/key_facts.h"
 #include "sql/distribution/local_objects.h"
 #include "sql/executor/evaluator.h"
@@ -51,6 +54,48 @@ bool is_plain_scan(const BoundStatement& statement) {
          query.distinct_keys.empty() && query.order_by.empty();
 }
 
+// Each pair would fire a statement trigger, and have only its own part of a transition table.
+bool has_statement_trigger(const TableDefinition& table, TriggerEvent event) {
+  return std::ranges::any_of(table.triggers, [&](const TriggerDefinition& trigger) {
+    return (!trigger.is_row_level || trigger.has_transition_table()) && trigger.has_event(event);
+  });
+}
+
+// Follows the foreign key actions of a write.
+class CascadeWalker {
+ public:
+  using Columns = std::optional<std::vector<ColumnNumber>>;  // Absent for a deletion.
+
+  explicit CascadeWalker(ExecutionContext& context) : catalog_(context) {}
+
+  bool reaches_statement_trigger(const TableDefinition& table, const Columns& columns) {
+    check_stack_depth();
+    if (!visited_writes_.emplace(table.id, columns).second) return false;
+    return std::ranges::any_of(table.referencing_foreign_keys, [&](ForeignKeyReference reference) {
+      const TablePtr child = catalog_.find_table(reference.table_id);
+      return child && std::ranges::any_of(child->foreign_keys, [&](const auto& key) {
+               return key.id == reference.constraint_id && follow_key(*child, key, columns);
+             });
+    });
+  }
+
+ private:
+  bool follow_key(const TableDefinition& child, const ForeignKeyDefinition& key,
+                  const Columns& columns) {
+    const ReferentialAction action = columns ? key.on_update : key.on_delete;
+    if (action == ReferentialAction::kNoAction || action == ReferentialAction::kRestrict ||
+        (columns && std::ranges::find_first_of(*columns, key.referenced_columns) == columns->end()))
+      return false;
+    const bool is_deletion = !columns && action == ReferentialAction::kCascade;
+    return has_statement_trigger(child,
+                                 is_deletion ? TriggerEvent::kDelete : TriggerEvent::kUpdate) ||
+           reaches_statement_trigger(child, is_deletion ? Columns() : Columns(key.columns));
+  }
+
+  CatalogReader catalog_;
+  std::set<std::pair<ObjectId, Columns>> visited_writes_;
+};
+
 // Returns whether every row that decides about a written row has the key of that row.
 bool is_partitionable_write(BoundStatement& statement, DataAccess& access) {
   const BoundQuery& query = *statement.query;
@@ -60,12 +105,9 @@ bool is_partitionable_write(BoundStatement& statement, DataAccess& access) {
       find_written_table(query)->shard_column == 0 || has_writing_cte(statement)) {
     return false;
   }
-  // Each pair would fire a statement trigger.
-  const auto is_statement_trigger = [&](const TriggerDefinition& trigger) {
-    return !trigger.is_row_level &&
-           trigger.has_event(update != nullptr ? TriggerEvent::kUpdate : TriggerEvent::kDelete);
-  };
-  if (std::ranges::any_of(find_written_table(query)->triggers, is_statement_trigger)) return false;
+  if (has_statement_trigger(*find_written_table(query),
+                            update != nullptr ? TriggerEvent::kUpdate : TriggerEvent::kDelete))
+    return false;
   bool has_only_own_keys = true;
   const auto visit_table = [&](const TableRelation& relation, const KeyFacts& facts) {
     has_only_own_keys &= has_key_of_row(relation, facts);
@@ -165,6 +207,11 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
   const auto visit_table = [&](const TableRelation& relation, const KeyFacts& facts) {
     const TablePtr& table = relation.table;
     route.locks_copied_rows |= table->shard_column == 0 && relation.lock;
+    using enum ast::LockingClause::WaitAction;
+    const auto wait_action = relation.lock ? relation.lock->wait_action : kWait;
+    if (wait_action == kSkipLocked) route.conflict_action = LockConflictAction::kSkip;
+    if (wait_action == kNoWait && !route.conflict_action)
+      route.conflict_action = LockConflictAction::kFail;
     if (table->shard_column == 0) return;
     if (!route.first_table) route.first_table = table;
     const auto fact = facts.find(relation.get_column_slot(table->shard_column));
@@ -191,6 +238,14 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
       std::holds_alternative<InsertNode>(statement.query->write) && !has_writing_cte(statement);
   route.is_plain_scan = is_plain_scan(statement);
   route.is_partitionable_write = is_partitionable_write(statement, access);
+  if (const auto* deletion = std::get_if<DeleteNode>(&statement.query->write))
+    route.written_table = deletion->write_plan->table;
+  if (const auto* update = std::get_if<UpdateNode>(&statement.query->write)) {
+    route.written_table = update->write_plan->table;
+    route.assigned_columns.emplace();
+    for (const ColumnAssignment& assignment : update->assignments)
+      route.assigned_columns->push_back(assignment.column_number);
+  }
   return route;
 }
 
@@ -229,17 +284,25 @@ std::optional<ShardList> require_key_owner(const StatementRoute& route, const St
     watch_keys(route, plan, parameters, literals, context);
   if (!shards->empty()) {
     distribution.require_owner(shards->front(), map);
-  } else if (!distribution.is_redirected() && context.caller == nullptr) {
+  } else if (context.caller == nullptr) {
     // These choices only save work, so they yield to a function that needs another pair.
     const Value key = route.inserted_key ? evaluator.evaluate_key(*route.inserted_key) : Value();
     if (!key.is_null()) {
-      distribution.require_owner(hash_shard_key(key), map);
-    } else if (route.writes_copied_table) {
+      const ShardNumber shard = hash_shard_key(key);
+      if (!distribution.is_redirected()) distribution.require_owner(shard, map);
+      // If the shard is leaving, the statement follows it, so that its triggers fire there.
+      if (map.get_owner(shard) == distribution.get_own_pair()) shards->push_back(shard);
+    } else if (route.writes_copied_table && !distribution.is_redirected()) {
       // Two writers of one row then queue there, and cannot deadlock.
       distribution.require_pair(kFirstPair);
     }
   }
   return shards;
+}
+
+bool has_cascaded_statement_trigger(const StatementRoute& route, ExecutionContext& context) {
+  return CascadeWalker(context).reaches_statement_trigger(*route.written_table,
+                                                          route.assigned_columns);
 }
 
 void throw_missing_key(const StatementRoute& route) {

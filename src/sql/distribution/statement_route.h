@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/binder/bound_query.h"
+#include "sql/distribution/branch_gate.h"
 #include "sql/distribution/distribution_context.h"
 
 namespace holdfast::sql {
@@ -26,6 +27,8 @@ struct StatementRoute {
   // The key of an INSERT's first row. Any pair can send a row to its owner, at a higher cost.
   ExpressionPtr inserted_key;
   std::string local_object_name;  // See find_local_object().
+  // Present if it locks rows with NOWAIT or SKIP LOCKED. The latter prevails.
+  std::optional<LockConflictAction> conflict_action;
   bool writes_copied_table = false;
   bool locks_copied_rows = false;
   bool is_volatile = false;
@@ -33,6 +36,9 @@ struct StatementRoute {
   bool is_plain_scan = false;    // It filters and projects the rows of one table, in any order.
   // An UPDATE or DELETE that each pair can run for its own rows.
   bool is_partitionable_write = false;
+  // Of such a write: its table, and the columns that an UPDATE assigns.
+  TablePtr written_table;
+  std::optional<std::vector<ColumnNumber>> assigned_columns;
 };
 
 // Must precede the planning of `statement`.
@@ -49,6 +55,11 @@ std::optional<KeyParameter> find_key_parameter(const StatementRoute& route,
                                                          std::span<const Value> parameters,
                                                          std::span<const Value> literals,
                                                          ExecutionContext& context);
+
+// Returns whether a foreign key action of a partitionable write can fire a trigger that must see
+// the whole statement.
+[[nodiscard]] bool has_cascaded_statement_trigger(const StatementRoute& route,
+                                                  ExecutionContext& context);
 
 // Throws the 0A000 of a statement that needs several pairs and cannot use them.
 [[noreturn]] void throw_missing_key(const StatementRoute& route);

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/user_types.h"
+#include "sql/distribution/branch_gate.h"
 #include "sql/distribution/distribution_context.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
@@ -108,6 +109,12 @@ template <LockScope kScope, LockMode kMode, WaitPolicy kPolicy>
 Value acquire_advisory_lock(Arguments arguments, const CallContext& context) {
   const std::string key = encode_advisory_key(arguments);
   ExecutionContext& execution = enter_advisory_call(context);
+  if (kPolicy == WaitPolicy::kNoWait) {
+    const auto holds_lock = [&](const LockState& locks, SessionId holder_id) {
+      return holds_key(locks, holder_id, kAdvisoryLockSpace, key);
+    };
+    wait_for_overdue_branches(LockConflictAction::kFail, holds_lock, execution);
+  }
   const bool is_acquired =
       kScope == LockScope::kSession
           ? execution.session.acquire_advisory_lock(key, kMode, kPolicy)

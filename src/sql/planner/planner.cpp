@@ -150,6 +150,8 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   plan->required_privileges = {statement.required_privileges, statement.used_columns};
   plan->table_sizes = std::move(state.table_sizes);
   plan->can_pause = !query.has_write() && std::ranges::none_of(statement.ctes, is_data_modifying);
+  // A confirmation can gather the rows again only in the first step.
+  if (options.part != nullptr && options.part->has_confirmation) plan->can_pause = false;
   plan->is_single_scan = find_single_scan(statement, *plan->root.plan) != nullptr;
   plan->is_repeatable = plan->is_single_scan && !binder.has_regclass_constant &&
                         !plan->effects.calls_routine && is_plan_repeatable(*plan);

@@ -177,6 +177,57 @@ TEST_F(DistributedDatabaseTest, BranchEndsWhileItReachesNeitherGatewayNorCoordin
   });
 }
 
+TEST_F(DistributedDatabaseTest, WaitingGatewayRelaysTheDecisionBetweenTwoPairs) {
+  run_with_pairs(2, [&] {
+    DatabaseConnection reader(world_, *gateway_, "reader");
+    const std::vector<std::int64_t> keys = create_counters(reader, 2);
+    for (const auto& node : pairs_[0].nodes) {
+      for (const auto& other : pairs_[1].nodes)
+        world_.network.cut_two_way(node->get_name(), other->get_name());
+    }
+    gateway_->scheduler.sleep_for(50ms);
+    SimulatedGateway other_gateway(world_, "other");
+    const Task journey = other_gateway.scheduler.start_task([&] {
+      DatabaseConnection(world_, other_gateway, "buyer")
+          .run_query(format_increment(keys.at(0)) + format_increment(keys.at(1)));
+    });
+    const auto count_commits = [&] {
+      return pairs_[1].find_node(Role::kPrimary)->get_status()->engine.requests.commit_count;
+    };
+    for (const std::uint64_t count = count_commits(); count_commits() == count;)
+      gateway_->scheduler.sleep_for(5us);
+    world_.network.isolate_host("other");
+    reader.run_query("SET lock_timeout = '10s'");
+    const QueryResult result = reader.run_query("SELECT sum(value)::bigint FROM counters");
+    ASSERT_EQ(result.sqlstate, "");
+    EXPECT_EQ(result.rows.at(0).at(0), 2);
+    EXPECT_GT(result.latency, 1s);
+  });
+}
+
+TEST_F(DistributedDatabaseTest, DeadlockEndsWhileOneOfItsPairsReachesNoneOfTheFirstThree) {
+  run_with_pairs(5, [&] {
+    DatabaseConnection first(world_, *gateway_, "first");
+    DatabaseConnection second(world_, *gateway_, "second");
+    const std::vector<std::int64_t> keys = create_counters(first, 5);
+    const std::string primary_name = pairs_[3].find_node(Role::kPrimary)->get_name();
+    for (std::size_t index = 0; index < 3; ++index) {
+      for (const auto& node : pairs_[index].nodes)
+        world_.network.cut_two_way(node->get_name(), primary_name);
+    }
+    first.run_query("BEGIN;" + format_increment(keys.at(3)));
+    second.run_query("BEGIN;" + format_increment(keys.at(4)));
+    std::optional<QueryResult> first_result;
+    const Task task = gateway_->scheduler.start_task(
+        [&] { first_result = first.run_query(format_increment(keys[4])); });
+    EXPECT_EQ(second.run_query("SET lock_timeout = '20s';" + format_increment(keys[3])).sqlstate,
+              "40P01");
+    second.run_query("ROLLBACK");
+    while (!first_result) gateway_->scheduler.sleep_for(10ms);
+    EXPECT_EQ(first_result->sqlstate, "");
+  });
+}
+
 TEST_F(DistributedDatabaseTest, QueryOfAllPairsMissesNoRowThatMovesToANewPair) {
   const auto run_test = [&] {
     DatabaseConnection writer(world_, *gateway_, "writer");

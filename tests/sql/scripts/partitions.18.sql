@@ -52,3 +52,9 @@ DROP TABLE vehicles
 DELETE FROM rest WHERE ctid IN (SELECT ctid FROM rest LIMIT 3)
 CREATE TABLE codes (code char(4) PRIMARY KEY); CREATE TABLE uses (code varchar PRIMARY KEY REFERENCES codes); INSERT INTO codes VALUES ('ab'); INSERT INTO uses VALUES ('ab ')
 DELETE FROM codes
+CREATE TABLE legs (id int, day int) PARTITION BY LIST (day); CREATE TABLE legs_1 PARTITION OF legs FOR VALUES IN (1); CREATE TABLE legs_2 PARTITION OF legs DEFAULT; INSERT INTO legs SELECT id, id % 2 FROM generate_series(1, 6) id
+SELECT id FROM legs JOIN legs_1 USING (id) WHERE legs.ctid = legs_1.ctid ORDER BY id
+DELETE FROM legs_2 WHERE ctid = (SELECT ctid FROM legs WHERE id = 4) RETURNING id
+UPDATE legs SET id = 7 WHERE day = 1 AND ctid = (SELECT ctid FROM legs_1 WHERE id = 3) RETURNING id
+CREATE TABLE halts (id int); CREATE TABLE depots () INHERITS (halts); INSERT INTO halts VALUES (1); INSERT INTO depots VALUES (2)
+SELECT id FROM halts a WHERE ctid IN (SELECT ctid FROM ONLY halts WHERE id = a.id UNION SELECT ctid FROM depots WHERE id = a.id) ORDER BY id

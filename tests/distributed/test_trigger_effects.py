@@ -1,0 +1,172 @@
+"""The effects of a trigger on sequences and settings count on whichever pair it runs."""
+
+from contextlib import suppress
+
+import pytest
+from distributed_database import fetch_owners, sell_seat
+from postgres_tools import query_value
+from psycopg import errors
+
+KEYLESS_UPDATE = "UPDATE seats SET owner = 'Ada' WHERE seat = 1"
+
+
+def create_trigger(connection, body):
+    connection.execute(
+        f"""DROP SEQUENCE IF EXISTS trigger_ids; CREATE SEQUENCE trigger_ids;
+        CREATE OR REPLACE FUNCTION run_effect() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN {body}; RETURN NEW; END $$;
+        CREATE TRIGGER effect BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION run_effect()""",
+        prepare=False,
+    )
+
+
+def restrict_to_key(key, statements):
+    return f"IF NEW.service_id = {key} THEN {statements}; END IF"
+
+
+def draw_values(database):
+    with database.open_connection() as connection:
+        statement = "SELECT nextval('trigger_ids') FROM seats WHERE service_id = {} AND seat = 1"
+        return sorted(query_value(connection, statement.format(key)) for key in database.keys)
+
+
+@pytest.mark.parametrize("pair_index", [0, 1, 2])
+@pytest.mark.parametrize("position", [10, 1000], ids=["back", "forward"])
+def test_setval_sets_every_pair(database, connection, pair_index, position):
+    setval = f"PERFORM setval('trigger_ids', {position})"
+    create_trigger(connection, restrict_to_key(database.keys[pair_index], setval))
+    connection.execute("SELECT setval('trigger_ids', 500)")
+    assert connection.execute(KEYLESS_UPDATE).rowcount == 60
+    assert query_value(connection, "SELECT currval('trigger_ids')") == position
+    assert draw_values(database) == [position + 1, position + 2, position + 3]
+
+
+@pytest.mark.parametrize("pair_index", [0, 1, 2])
+def test_furthest_setval_prevails(database, connection, pair_index):
+    position = f"CASE holdfast_key_pair(NEW.service_id) WHEN {pair_index + 1} THEN 900 ELSE 9 END"
+    create_trigger(connection, f"PERFORM setval('trigger_ids', {position})")
+    connection.execute(KEYLESS_UPDATE)
+    assert draw_values(database) == [901, 902, 903]
+
+
+def test_value_drawn_after_setval_does_not_repeat(database, connection):
+    statements = "PERFORM setval('trigger_ids', 1000); PERFORM nextval('trigger_ids')"
+    create_trigger(connection, restrict_to_key(database.keys[1], statements))
+    connection.execute(KEYLESS_UPDATE)
+    assert 1000 < query_value(connection, "SELECT lastval()") < min(draw_values(database))
+
+
+@pytest.mark.parametrize("failing_index", [1, 2])
+def test_failed_statement_keeps_setval(database, connection, failing_index):
+    setval = restrict_to_key(database.keys[1], "PERFORM setval('trigger_ids', 1000)")
+    failure = restrict_to_key(database.keys[failing_index], "PERFORM 1 / 0")
+    create_trigger(connection, f"{setval}; {failure}")
+    with pytest.raises(errors.DivisionByZero):
+        connection.execute(KEYLESS_UPDATE)
+    assert draw_values(database) == [1001, 1002, 1003]
+
+
+@pytest.mark.parametrize("pair_index", [0, 1, 2])
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+def test_set_config_changes_the_session(database, connection, pair_index, ending):
+    statements = """PERFORM set_config('app.lasting', 'a', false);
+        PERFORM set_config('app.local', 'b', true); RESET lock_timeout"""
+    create_trigger(connection, restrict_to_key(database.keys[pair_index], statements))
+    query = """SELECT current_setting('app.lasting', true), current_setting('app.local', true),
+        current_setting('lock_timeout')"""
+    connection.execute("SET lock_timeout = '9s'")
+    connection.execute("BEGIN")
+    connection.execute(KEYLESS_UPDATE)
+    assert connection.execute(query).fetchone() == ("a", "b", "0")
+    connection.execute(ending)
+    expected_values = ("a", "", "0") if ending == "COMMIT" else ("", "", "9s")
+    assert connection.execute(query).fetchone() == expected_values
+
+
+def test_function_of_a_query_of_all_pairs_has_its_effects(database, connection):
+    create_trigger(connection, "NULL")
+    connection.execute(
+        f"""CREATE OR REPLACE FUNCTION change_state() RETURNS bool LANGUAGE sql AS $$
+            SELECT setval('trigger_ids', 1000) > 0 AND set_config('app.a', 'a', false) > '' $$;
+        CREATE OR REPLACE FUNCTION check_seat(key int) RETURNS bool STABLE LANGUAGE plpgsql AS $$
+            BEGIN RETURN CASE key WHEN {database.keys[1]} THEN change_state() END; END $$""",
+        prepare=False,
+    )
+    connection.execute(f"SELECT FROM seats WHERE service_id = {database.keys[0]}")
+    assert connection.execute("SELECT FROM seats WHERE check_seat(service_id)").rowcount == 5
+    assert query_value(connection, "SHOW app.a") == "a"
+    assert draw_values(database) == [1001, 1002, 1003]
+
+
+def test_deferred_trigger_sees_the_flag_of_another_pair(database, connection):
+    flag = "PERFORM set_config('app.is_dirty', 'on', true)"
+    create_trigger(connection, restrict_to_key(database.keys[1], flag))
+    connection.execute(
+        """CREATE OR REPLACE FUNCTION check_flag() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            ASSERT current_setting('app.is_dirty', true) IS DISTINCT FROM 'on'; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER flag AFTER UPDATE ON seats INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION check_flag()""",
+        prepare=False,
+    )
+    with pytest.raises(errors.AssertFailure):
+        connection.execute(KEYLESS_UPDATE)
+
+
+def test_notices_of_each_pair_follow_ddl(connection):
+    notices = []
+    with connection.transaction():
+        create_trigger(connection, "RAISE WARNING 'changed'")
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        connection.execute("DROP TABLE IF EXISTS absent")
+        connection.execute(KEYLESS_UPDATE)
+    assert notices == ['table "absent" does not exist, skipping'] + ["changed"] * 60
+
+
+@pytest.mark.parametrize("table", ["tickets", "ticket_scans"])
+@pytest.mark.parametrize("level", ["STATEMENT", "ROW"])
+def test_trigger_never_sees_a_part_of_a_cascade(database, table, level):
+    action = "ON DELETE CASCADE ON UPDATE CASCADE"
+    with database.open_connection() as connection:
+        connection.execute(
+            f"""CREATE TABLE tickets (service_id int, seat int, PRIMARY KEY (service_id, seat));
+            CREATE TABLE ticket_scans (LIKE tickets);
+            SELECT create_distributed_table('tickets', 'service_id');
+            SELECT create_distributed_table('ticket_scans', 'service_id');
+            ALTER TABLE tickets ADD FOREIGN KEY (service_id, seat) REFERENCES seats {action};
+            ALTER TABLE ticket_scans ADD FOREIGN KEY (service_id, seat) REFERENCES tickets {action};
+            CREATE OR REPLACE FUNCTION do_nothing() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN RETURN NULL; END'"""
+        )
+        try:
+            for event in "DELETE", "UPDATE":
+                connection.execute(
+                    f"""CREATE TRIGGER on_{event} AFTER {event} ON {table}
+                    REFERENCING OLD TABLE rows FOR EACH {level} EXECUTE FUNCTION do_nothing()"""
+                )
+            for statement in "DELETE FROM seats", "UPDATE seats SET seat = 9":
+                with pytest.raises(errors.FeatureNotSupported):
+                    connection.execute(f"{statement} WHERE seat = 1")
+            assert connection.execute(KEYLESS_UPDATE).rowcount == 60
+            assert connection.execute("DELETE FROM seats WHERE service_id = 1").rowcount == 5
+        finally:
+            connection.execute("DROP TABLE tickets, ticket_scans")
+
+
+@pytest.mark.parametrize("ending", ["", "PERFORM 1 / 0;"], ids=["commit", "failure"])
+def test_deferred_trigger_of_a_vote_changes_the_session(database, connection, ending):
+    create_trigger(connection, "NULL")
+    connection.execute(
+        f"""CREATE OR REPLACE FUNCTION take_lock() RETURNS trigger LANGUAGE plpgsql AS $$
+            BEGIN PERFORM pg_advisory_lock(5), nextval('trigger_ids'); {ending} RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER lock AFTER UPDATE ON seats INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION take_lock()""",
+        prepare=False,
+    )
+    with suppress(errors.DivisionByZero), connection.transaction():
+        sell_seat(connection, database.keys[0], "Ada")
+        fetch_owners(connection, database.keys[1:])
+    assert query_value(connection, "SELECT currval('trigger_ids')") == 1
+    with database.open_connection() as rival:
+        fetch_owners(rival, database.keys[1:])
+        assert not query_value(rival, "SELECT pg_try_advisory_xact_lock(5)")
+    assert query_value(connection, "SELECT pg_advisory_unlock(5)")
