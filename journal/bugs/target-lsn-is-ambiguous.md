@@ -12,6 +12,7 @@
 such a frame is printed with a leading zero, `2/040000`, which no `pg_lsn` has. For the output of earlier releases, the archive decides. `2/40000` is a `pg_lsn` only if the archive has that, and has no frame 40000 in epoch 2.
 A `pg_lsn` among the commits of a frame, as a subscriber reports it, silently omitted all of them, and is refused too.
 
-**What remains.** A position that an earlier release has printed, and that lies beyond the end of the archive, cannot be told from a `pg_lsn` within it.
+**Third fix.** The archive decided wrongly for a position beyond its end, before its start or in a gap. Now the text is a `pg_lsn` only if the archive excludes the position: by the epochs around that frame, or, beyond its end,
+because it has a receipt, which no earlier release wrote. Otherwise both numbers are offered. The cost is that more results of `pg_current_wal_lsn()` without a letter are refused.
 
-**Test.** `test_printed_position_that_is_also_the_end_of_a_frame_is_refused`, `test_position_among_the_commits_of_a_frame_is_refused`, `test_lsn_of_two_timelines_needs_a_choice`, `test_printed_position_is_not_read_as_a_pg_lsn`.
+**Test.** `RestorePlanTest.ReadsAPgLsnOnlyIfTheArchiveExcludesThePrintedPosition`, `test_printed_position_that_is_also_the_end_of_a_frame_is_refused`, `test_position_among_the_commits_of_a_frame_is_refused`, `test_lsn_of_two_timelines_needs_a_choice`, `test_printed_position_is_not_read_as_a_pg_lsn`.

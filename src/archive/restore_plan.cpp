@@ -218,6 +218,20 @@ PointLocation find_named_point(const ArchivedPair& pair, const std::string& name
                                              pair.name, name, fmt::join(lsns, ", ")));
 }
 
+// Returns false only if `timeline` proves that no earlier release has reached `position` on it.
+bool may_have_printed_position(const Timeline& timeline, Position position) {
+  const std::optional<LogHeader> header = timeline.find_last_header(position.lsn);
+  if (position.epoch < (header ? header->start_position.epoch : timeline.get_id().forced_epoch))
+    return false;
+  if (header && position.lsn <= header->end_position.lsn)
+    return position.epoch <= header->end_position.epoch;
+  // The frame has expired, or is in a gap or beyond the end.
+  const Position end = timeline.find_last_header().value_or(LogHeader{}).end_position;
+  if (position.lsn <= end.lsn) return position.epoch <= end.epoch;
+  // Only a release that prints no such text writes receipts.
+  return timeline.list_receipts().empty();
+}
+
 }  // namespace
 
 std::string format_commit_time(WallTime time) {
@@ -296,10 +310,7 @@ void check_target_meaning(const ArchivedPair& pair, const RestoreTarget& target)
     return read_last_commit(timeline).lsn >= target.lsn;
   };
   const auto may_have_position = [&](const Timeline& timeline) {
-    const std::optional<LogHeader> header = timeline.find_last_header(position.lsn);
-    return header && header->end_position.lsn >= position.lsn &&
-           header->start_position.epoch <= position.epoch &&
-           position.epoch <= header->end_position.epoch;
+    return may_have_printed_position(timeline, position);
   };
   if (std::ranges::any_of(pair.timelines, has_reached_lsn) &&
       std::ranges::none_of(pair.timelines, may_have_position))

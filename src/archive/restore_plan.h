@@ -52,7 +52,8 @@ struct RestoreTarget {
   std::optional<Position> other_meaning;
 };
 
-// Throws std::runtime_error if `target` has another meaning, unless `pair` has reached only `lsn`.
+// Throws std::runtime_error if `target` has another meaning, unless `pair` has reached `lsn`, and
+// its archive excludes the other meaning.
 void check_target_meaning(const ArchivedPair& pair, const RestoreTarget& target);
 
 struct RestorePlan {

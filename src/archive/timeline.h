@@ -88,13 +88,14 @@ class Timeline {
     return second_pair_id_ ? static_cast<DataId>(*second_pair_id_) : id_.data_id;
   }
 
-  // These five are ascending.
+  // These six are ascending.
   [[nodiscard]] std::vector<Lsn> list_log_objects(Lsn max_start_lsn = kMaxLsn,
                                                   Lsn min_start_lsn = {}) const;
   // Omits those that a node has found incomplete, unless they are complete again.
   [[nodiscard]] std::vector<Lsn> list_usable_bases() const;
   [[nodiscard]] std::vector<Lsn> list_losses() const;
   [[nodiscard]] std::vector<Lsn> list_bases() const;
+  [[nodiscard]] std::vector<Lsn> list_receipts() const;
   [[nodiscard]] std::vector<NamedPoint> list_named_points() const;
   [[nodiscard]] std::optional<LogHeader> find_log_header(Lsn start_lsn) const;
   // Returns the header of the last log object that starts at or before `max_start_lsn`.
@@ -134,7 +135,6 @@ class Timeline {
   [[nodiscard]] std::string get_log_key(Lsn start_lsn) const;
   [[nodiscard]] std::string get_part_prefix(const BaseHeader& base) const;
   [[nodiscard]] std::optional<PairId> find_origin() const;
-  [[nodiscard]] std::vector<Lsn> list_receipts() const;
   // Returns the LSNs that name the children of `prefix`, in ascending order.
   [[nodiscard]] std::vector<Lsn> list_lsns(const std::string& prefix) const;
   // Visits start LSNs in descending order until `visit_lsn` returns false, and returns false then.

@@ -104,6 +104,33 @@ TEST_F(RestorePlanTest, RefusesTheEndIfTheLastChainHasNoBase) {
   EXPECT_THROW(plan_restore(pair, {}), std::runtime_error);
 }
 
+TEST_F(RestorePlanTest, ReadsAPgLsnOnlyIfTheArchiveExcludesThePrintedPosition) {
+  write_chain(2, {3, 4});
+  write_chain(20, {22, 25});
+  write_base(3);
+  const auto is_refused = [&](std::uint64_t epoch, int second) {
+    try {
+      check_target_meaning(
+          pair, {.lsn = make_lsn(4), .other_meaning = Position{Epoch{epoch}, make_lsn(second)}});
+      return false;
+    } catch (const std::runtime_error& error) {
+      EXPECT_THAT(error.what(), ::testing::HasSubstr(std::to_string(to_integer(make_lsn(second)))));
+      return true;
+    }
+  };
+  // Before the start, within a chain, and in a gap.
+  for (const int second : {1, 3, 10}) {
+    EXPECT_TRUE(is_refused(1, second)) << second;
+    EXPECT_FALSE(is_refused(2, second)) << second;
+  }
+  EXPECT_FALSE(is_refused(2, 30));
+  // An earlier release wrote no receipts, and may have run beyond the end of its archive.
+  for (const auto& entry : std::filesystem::directory_iterator(directory))
+    std::filesystem::remove_all(entry.path() / "receipts");
+  EXPECT_TRUE(is_refused(1, 30));
+  EXPECT_TRUE(is_refused(2, 30));
+}
+
 TEST_F(RestorePlanTest, ExpiryKeepsWhatTheRetentionNeeds) {
   write_chain(1, {3, 5, 7, 9, 11});
   const BaseHeader first_base = write_base(2);
