@@ -12,7 +12,7 @@
 and continues the archive up to its last published commit. Every node does that, because none knows whether another will remain. Its WAL may lack the record of that publication, so it passes the LSN from memory.
 The first version archived only on the spare: a member that has exited reports no record.
 An independent tester (a model) showed the same loss after `pair delete`. Its nodes now do the same, and the command waits for them. `archive disable` waits for the archiver.
-A tester of the fix (a model) saw a spare log that the archive was not in its log: its unwritten frames were gone when it reopened the WAL. It now stops at the end of that WAL. No test forces this race.
+A tester of the fix (a model) saw a spare log that the archive was not in its log: its unwritten frames were gone when it reopened the WAL. It now stops at the end of that WAL. `RemainingLogTest` builds that state.
 
 **Cost.** `cluster stop` of an archived cluster waits for a step of the archiver. A node exits up to 5 s later if the archive does not answer.
 
