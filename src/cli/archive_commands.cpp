@@ -10,6 +10,7 @@
 #include "archive/backup_builder.h"
 #include "archive/base_check.h"
 #include "cli/admin_command.h"
+#include "cli/archive_drain.h"
 #include "cli/backup_commands.h"
 #include "cli/option_builders.h"
 #include "cli/pair_access.h"
@@ -39,6 +40,7 @@ struct ArchiveCommand {
   std::string source;
   archive::RestoreTarget target;
   fs::path node_directory;
+  bool is_forced = false;
 };
 
 std::string make_absolute_path(const std::string& path) { return fs::absolute(path); }
@@ -116,19 +118,6 @@ void wait_for_recent_target(const archive::Timeline& timeline,
   while (target.has_limit() && is_pending()) std::this_thread::sleep_for(100ms);
 }
 
-std::string fetch_archiver_errors(FleetClient& fleet, const PairAccess& pair) {
-  std::string errors;
-  const std::vector<nlohmann::json> statuses = fleet.fetch_statuses(pair.get_data_nodes());
-  for (std::size_t index = 0; index < statuses.size(); ++index) {
-    const std::string error = statuses[index].is_null()
-                                  ? "it does not answer"
-                                  : statuses[index].value("/archive/error"_json_pointer, "");
-    if (!error.empty())
-      errors += fmt::format("; node {}: {}", pair.get_data_nodes()[index].name, error);
-  }
-  return errors;
-}
-
 // Returns the first commit of the newest base, if that restores a commit after `min_lsn`. `check`
 // keeps what earlier calls have read.
 std::optional<CommitPoint> find_first_intact_commit(const archive::Timeline& timeline, Lsn min_lsn,
@@ -149,27 +138,11 @@ void enable_archive(const AdminOptions& options, const ArchiveCommand& command) 
   enable_pair_archive(fleet, pair, {command.location, command.retention});
 }
 
-// Returns once a node's archive has the commits before the call, or none is about to.
-void wait_for_earlier_commits(FleetClient& fleet, const PairAccess& pair) {
-  // A node's lag counts a commit this much later.
-  const auto start_time = std::chrono::steady_clock::now() + 300ms;
-  for (;; std::this_thread::sleep_for(100ms)) {
-    const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
-    const auto is_archiving = [&](const nlohmann::json& status) {
-      if (!status.is_object() || status.at("role") != "primary" ||
-          status.value("/archive/url"_json_pointer, "").empty())
-        return false;
-      const std::chrono::duration<double> lag(status.value("/archive/lag_s"_json_pointer, 0.0));
-      return elapsed_time <= lag && lag < kMaxExpectedLag;
-    };
-    if (std::ranges::none_of(fleet.fetch_statuses(pair.get_data_nodes()), is_archiving)) return;
-  }
-}
-
 void disable_archive(const AdminOptions& options, const ArchiveCommand& command) {
   FleetClient fleet = create_fleet_client(options);
   PairAccess pair(options, fleet, select_pair(fleet.fetch_directory(), command.pair_name));
-  wait_for_earlier_commits(fleet, pair);
+  drain_archive(fleet, pair, pair.fetch_record(),
+                command.is_forced ? DrainFailure::kWarn : DrainFailure::kThrow);
   if (const auto error = pair.change_record(ArchiveChange{})) throw std::runtime_error(*error);
   fmt::print("pair {} is not archived; its existing objects stay\n", pair.get_name());
 }
@@ -284,6 +257,9 @@ void enable_pair_archive(FleetClient& fleet, PairAccess& pair, const ArchiveSett
       pair.get_id());
   archive::check_conditional_writes(location);
   std::ignore = archive::list_archived_pairs(timeline.get_archive());  // Fails for another key.
+  // A new URL is also the way out of a lost archive, which must not prevent it.
+  if (primary.record->archive && primary.record->archive->location.url != location.url)
+    drain_archive(fleet, pair, *primary.record, DrainFailure::kWarn);
   if (const auto error = pair.change_record(ArchiveChange{settings}))
     throw std::runtime_error(*error);
 
@@ -341,7 +317,9 @@ void add_archive_commands(CLI::App& parent) {
       [command](const AdminOptions& options) { enable_archive(options, *command); });
   add_admin_command(group, "disable", "Stop archiving a pair",
                     {define_pair_option(command->pair_name)},
-                    [command](const AdminOptions& options) { disable_archive(options, *command); });
+                    [command](const AdminOptions& options) { disable_archive(options, *command); })
+      .add_flag("--force", command->is_forced,
+                "Give up the commits that the archive does not accept");
   add_command(group, "status", "Show the times to which an archive can restore",
               {url_option, key_option, s3_option, source_option},
               [command] { std::ranges::for_each(list_selected_pairs(*command), print_intervals); });

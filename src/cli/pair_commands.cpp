@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "archive/remaining_log.h"
+#include "cli/archive_drain.h"
 #include "cli/option_values.h"
 #include "cli/pair_access.h"
 #include "cli/site_commands.h"
@@ -223,6 +224,8 @@ void delete_pair(const FleetCommand& command, FleetClient& fleet) {
     check_pair_is_in_no_database(fleet.get_directory(), pair);
     check_pair_is_unused(fleet, pair, record);
   }
+  drain_archive(fleet, pair, record,
+                command.is_forced ? DrainFailure::kWarn : DrainFailure::kThrow);
   const std::optional<std::string> error = pair.change_record(PairDeletion{});
   if (!error) {
     const auto is_archiving = [](const nlohmann::json& status) {

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from archive_tools import Archive
-from holdfast_tools.cluster import wait_until
+from holdfast_tools.cluster import run_holdfast, wait_until
 from node_tools import fetch_role
 from recovery_tools import commit_sale, find_nodes, run_command
 
@@ -74,6 +74,31 @@ def test_command_that_ends_the_archive_keeps_the_last_commit(cluster, archive, c
     commit_sale(cluster, 4)
     run_command(cluster, *command.split())
     assert archive.restore_sales() == [0, 1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("command", ["pair delete pair1", "archive disable"])
+def test_command_that_ends_a_lagging_archive_waits_or_fails(cluster, archive, command):
+    hidden_directory = archive.directory.rename(archive.directory.with_name("hidden"))
+    commit_sale(cluster, 3)
+    primary = cluster.find_node("primary")
+    wait_until(lambda: primary.fetch_status()["archive"]["lag_s"] > 5)
+    run_command(cluster, *command.split(), expected_error="lacks the commits of pair pair1")
+    hidden_directory.rename(archive.directory)
+    run_command(cluster, *command.split())
+    assert archive.restore_sales() == [0, 1, 2, 3]
+
+
+def test_forced_command_names_the_commits_that_it_gives_up(cluster, archive):
+    archive.directory.rename(archive.directory.with_name("hidden"))
+    commit_sale(cluster, 3)
+    result = run_holdfast("archive", "disable", "--force", "--data-dir", cluster.directory)
+    assert result.returncode == 0 and "lacks the commits of pair pair1" in result.stderr
+
+
+def test_new_url_leaves_the_earlier_commits_in_the_old_archive(cluster, archive, tmp_path):
+    commit_sale(cluster, 3)
+    Archive(tmp_path / "new_archive").enable_for(cluster)
+    assert archive.restore_sales() == [0, 1, 2, 3]
 
 
 def test_lag_grows_while_no_base_can_be_written(cluster, archive):
