@@ -12,6 +12,7 @@
 #include "common/overloaded.h"
 #include "common/sql_error.h"
 #include "storage/disk_space.h"
+#include "txn/history_start.h"
 
 namespace holdfast {
 namespace {
@@ -460,7 +461,10 @@ void VersionStore::start_epoch(const EpochStartRecord& record) {
 
 void VersionStore::finish_recovery(HistoryId history_id, Random& random) {
   const WallTime now = scheduler_.get_loop().get_wall_time();
-  emit_record(RecoveryRecord{history_id, transaction_ids_.choose_id_after_recovery(now, random)});
+  emit_record(RecoveryRecord{
+      history_id, transaction_ids_.abandons_history({history_id})
+                      ? choose_first_id_of_history(transaction_ids_, now, last_timestamp_, random)
+                      : transaction_ids_.choose_id_after_recovery(now, random)});
 }
 
 void VersionStore::log_changed_counters() {

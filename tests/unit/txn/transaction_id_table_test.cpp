@@ -1,11 +1,13 @@
 #include "txn/transaction_id_table.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <limits>
 #include <set>
 
 #include "support/seeded_random.h"
+#include "txn/history_start.h"
 
 namespace holdfast::testing {
 namespace {
@@ -76,6 +78,35 @@ TEST(TransactionIdTableTest, ReusesNoIdWhateverTheClockShows) {
       backups.push_back(table.get_state());
     }
   }
+}
+
+// Restores one backup twice while the clock shows `now`, and restarts the second pair. Returns how
+// often that pair then reports an outcome for the first pair's id.
+int count_false_statuses(WallTime now, WallTime last_commit_time) {
+  SeededRandom random(1);
+  TransactionIdTable backup;
+  backup.apply_recovery({HistoryId{1}, backup.choose_id_after_recovery(kStartTime, random)});
+  int count = 0;
+  for (int round = 0; round < 100'000; ++round) {
+    const TransactionId lost_id = choose_first_id_of_history(backup, now, last_commit_time, random);
+    TransactionIdTable table(backup.get_state());
+    table.apply_recovery(
+        {HistoryId{2}, choose_first_id_of_history(table, now, last_commit_time, random)});
+    table.apply_recovery({HistoryId{2}, table.choose_id_after_recovery(now + 1h, random)});
+    if (table.get_status(lost_id) != kUnknown) ++count;
+  }
+  return count;
+}
+
+TEST(TransactionIdTableTest, SeparatesRestoresOnAClockThatIsBehindTheData) {
+  EXPECT_EQ(count_false_statuses(WallTime{}, kStartTime + 48h), 0);
+  EXPECT_EQ(count_false_statuses(kStartTime + 24h, kStartTime + 48h), 0);
+}
+
+// An expected failure: see journal/bugs/transaction-ids-repeat-with-wrong-clock.md.
+TEST(TransactionIdTableTest, SeparatesRestoresOnAClockThatRepeatsALaterTime) {
+  const int count = count_false_statuses(kStartTime + 72h, kStartTime + 48h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 0), "count");
 }
 
 }  // namespace
