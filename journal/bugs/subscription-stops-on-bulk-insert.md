@@ -11,6 +11,9 @@
 **Second fix.** Updates and deletes share statements too, which join the table with a `VALUES` list. With a limit of 16 MB, single statements updated 27,000 rows, such joins 178,000, and one plain UPDATE between 300,000 and 400,000.
 A join changes its rows in any order, so a batch ends at a repeated key. The order can still matter for another unique constraint, so after an error the worker repeats the transaction row by row.
 
-**What remains.** A table with routines, or without a key, still takes a statement for each row.
+**Third fix.** Only the routines that a kind of change calls keep it from sharing a statement, and of those neither an `IMMUTABLE` one nor, for an insert, a volatile `BEFORE` trigger. An INSERT keeps the order of its rows, and such a trigger sees the earlier ones.
+
+**What remains.** An update or a delete that fires a trigger or finds its row without a key, and an insert with an `AFTER` trigger or another routine, still take a statement for each row. A join would reorder the triggers, and `AFTER` triggers would see later rows.
+Reusing one write set for several statements would hide their rows from each other, and merging finished ones needs several ids for one write set, also in checkpoints. Neither was built.
 
 **Test.** `test_bulk_insert_fits_the_transaction_memory`, and `tests/logical/test_subscription_limits.py`.

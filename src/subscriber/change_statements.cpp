@@ -6,6 +6,7 @@
 
 #include "common/encoding.h"
 #include "protocol/digest.h"
+#include "sql/trigger_kinds.h"
 #include "sql/types/value_errors.h"
 #include "subscriber/quoting.h"
 #include "subscriber/value_staging.h"
@@ -242,9 +243,12 @@ bool ChangeTranslator::is_searched_by_digest(const RowChange& change, std::size_
   return type == "bytea" || type == "character varying" || type == "json" || type == "text";
 }
 
-// A routine would see other rows of its batch than it does after single changes.
 bool ChangeTranslator::can_batch(const RowChange& change) const {
-  if (table_.calls_routines) return false;
+  using enum sql::TriggerEvent;
+  const sql::TriggerEvent event = change.kind == RowChange::Kind::kInsert   ? kInsert
+                                  : change.kind == RowChange::Kind::kUpdate ? kUpdate
+                                                                            : kDelete;
+  if ((table_.batchable_events & to_integer(event)) == 0) return false;
   return change.kind == RowChange::Kind::kInsert ||
          (has_unique_search_ && std::ranges::none_of(local_indexes_, [&](std::size_t index) {
             return table_.columns[index].plain_type_name.empty();

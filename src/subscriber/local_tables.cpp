@@ -15,7 +15,9 @@ LocalTables read_local_tables(LocalSession& session, sql::ObjectId subscription_
   // The hashes are read first, so DDL between the queries invalidates them.
   for (const TextRow& row : session.run_query(fmt::format(
            "SELECT c.oid, nspname, relname, relkind, srsubstate, srsublsn, "
-           "holdfast_hash_subscribed_table(c.oid), holdfast_subscribed_table_calls_routines(c.oid) "
+           "holdfast_hash_subscribed_table(c.oid), "
+           "holdfast_subscribed_table_calls_routines(c.oid), "
+           "holdfast_get_batchable_events(c.oid) "
            "FROM pg_class c "
            "JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN pg_subscription_rel ON "
            "srrelid = c.oid AND srsubid = {} WHERE relkind IN ('r', 'p') AND c.oid >= {}",
@@ -25,6 +27,7 @@ LocalTables read_local_tables(LocalSession& session, sql::ObjectId subscription_
         tables[name] = {static_cast<sql::ObjectId>(std::stoul(row[0])), name, row[3] == "p"};
     table.hash = std::stoll(row[6]);
     table.calls_routines = row[7] == "t";
+    table.batchable_events = std::stoi(row[8]);
     tables_by_oid[row[0]] = &table;
     if (row[4].empty()) continue;
     table.progress = !row[5].empty() ? sql::parse_lsn(row[5])

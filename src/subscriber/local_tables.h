@@ -27,7 +27,8 @@ struct LocalTable {
   std::vector<LocalColumn> columns;
   // Absent if the subscription lacks the table. See sql/catalog/subscriptions.h.
   std::optional<LogPosition> progress;
-  bool calls_routines = false;  // In a trigger, a default or a check.
+  bool calls_routines = false;        // In a trigger, a default or a check.
+  std::uint8_t batchable_events = 0;  // See sql::compute_batchable_events().
   // Quoted names, also of the constraints of its partitions.
   std::set<std::string> deferrable_keys;
   std::set<std::string> deferred_triggers;

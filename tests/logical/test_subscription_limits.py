@@ -83,14 +83,61 @@ def test_row_whose_text_exceeds_a_request_is_applied(link):
         assert query_column(link.subscriber, query) == query_column(link.publisher, query)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="each row is a statement, which keeps memory")
-def test_bulk_insert_beside_a_trigger_fits_the_memory(small_link):
-    small_link.execute_on_both("CREATE TABLE items (id int PRIMARY KEY)")
-    small_link.subscriber.execute(
-        """CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
-           CREATE TRIGGER keep BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION keep_row();
-           ALTER TABLE items ENABLE ALWAYS TRIGGER keep"""
+def create_trigger(link, timing_and_event, body="RETURN NEW", attributes=""):
+    link.subscriber.execute(
+        f"""CREATE FUNCTION run_trigger() RETURNS trigger {attributes} LANGUAGE plpgsql
+                AS 'BEGIN {body}; END';
+            CREATE TRIGGER replica {timing_and_event} ON items
+                FOR EACH ROW EXECUTE FUNCTION run_trigger();
+            ALTER TABLE items ENABLE ALWAYS TRIGGER replica"""
     )
+
+
+@pytest.mark.parametrize("timing_and_event", ["BEFORE INSERT", "AFTER UPDATE OR DELETE"])
+def test_bulk_insert_beside_a_trigger_fits_the_memory(small_link, timing_and_event):
+    small_link.execute_on_both("CREATE TABLE items (id int PRIMARY KEY)")
+    create_trigger(small_link, timing_and_event)
     small_link.subscribe_to_all()
     small_link.publisher.execute("INSERT INTO items SELECT generate_series(1, 60000)")
     check_applied(small_link, "true")
+
+
+@pytest.mark.parametrize(
+    "timing_and_event",
+    [
+        "AFTER INSERT",
+        pytest.param(
+            "BEFORE UPDATE",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="each row is a statement, which keeps memory"
+            ),
+        ),
+    ],
+)
+def test_bulk_update_beside_routines_fits_the_memory(small_link, timing_and_event):
+    small_link.execute_on_both(
+        """CREATE FUNCTION is_valid(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 < 9';
+           CREATE TABLE items (id int PRIMARY KEY, state int CHECK (is_valid(state)));
+           INSERT INTO items SELECT generate_series(1, 60000), 0"""
+    )
+    create_trigger(small_link, timing_and_event)
+    small_link.subscribe_to_all("WITH (copy_data = false)")
+    small_link.publisher.execute("UPDATE items SET state = 1")
+    check_applied(small_link, "state = 1")
+
+
+@pytest.mark.parametrize(
+    "timing, attributes, expected_offset",
+    [("BEFORE", "", 1), ("BEFORE", "STABLE", 1), ("AFTER", "", 0)],
+)
+def test_trigger_of_a_bulk_insert_sees_exactly_the_earlier_rows(
+    link, timing, attributes, expected_offset
+):
+    link.execute_on_both("CREATE TABLE items (id int PRIMARY KEY)")
+    body = f"""IF (SELECT coalesce(max(id), 0) FROM public.items) <> NEW.id - {expected_offset} THEN
+                 RAISE division_by_zero;
+               END IF; RETURN NEW"""
+    create_trigger(link, f"{timing} INSERT", body, attributes)
+    link.subscribe_to_all()
+    link.publisher.execute("INSERT INTO items SELECT generate_series(1, 3000)")
+    check_applied(link, "id = 3000")

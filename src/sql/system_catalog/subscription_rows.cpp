@@ -4,11 +4,10 @@
 
 #include "common/digest.h"
 #include "sql/catalog/authorizer.h"
-#include "sql/catalog/partitions.h"
+#include "sql/catalog/replica_routines.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/functions/function_builder.h"
 #include "sql/node_services.h"
-#include "sql/resolved/dependencies.h"
 #include "sql/subscription_host.h"
 #include "sql/types/pg_lsn.h"
 
@@ -143,6 +142,8 @@ std::int64_t compute_table_hash(ObjectId table_id, CatalogReader& catalog) {
   for (const CheckDefinition& check : table->checks) digest.add_values(check.id);
   for (const TriggerDefinition& trigger : table->triggers)
     digest.add_values(trigger.id, trigger.name, trigger.state);
+  // Each local transaction computes this hash, so it reads no partition.
+  if (!table->is_partitioned()) digest.add_values(compute_batchable_events(table, catalog));
   return static_cast<std::int64_t>(digest.get_hash() >> 1);
 }
 
@@ -153,33 +154,19 @@ Value hash_subscribed_table(Arguments arguments, const CallContext& call) {
       compute_table_hash(static_cast<ObjectId>(arguments[0].get_integer()), catalog));
 }
 
-// `table` may also be a domain.
-bool calls_routines(const TableDefinition& table, CatalogReader& catalog) {
-  const auto has_call = [&](const StoredExpression& expression) {
-    return !collect_dependencies(expression, table.id).routine_ids.empty();
-  };
-  const auto has_column_call = [&](const ColumnDefinition& column) {
-    const TablePtr domain =
-        column.domain_id != kNoObject ? catalog.find_table(column.domain_id) : nullptr;
-    return has_call(column.default_expression) || (domain && calls_routines(*domain, catalog));
-  };
-  const auto is_fired = [](TriggerState state) {
-    return is_trigger_enabled(state, ReplicationRole::kSubscription);
-  };
-  return std::ranges::any_of(table.triggers, is_fired, &TriggerDefinition::state) ||
-         std::ranges::any_of(table.checks, has_call, &CheckDefinition::expression) ||
-         std::ranges::any_of(table.columns, has_column_call);
-}
-
-// Returns whether a worker's write of the table can call a routine that reads other rows.
+// Returns whether a worker's write of the table can call a routine.
 Value check_subscribed_routines(Arguments arguments, const CallContext& call) {
   require_worker(*call.execution);
   CatalogReader catalog(*call.execution);
   const TablePtr table = catalog.find_table(static_cast<ObjectId>(arguments[0].get_integer()));
-  return Value::from_bool(
-      table && std::ranges::any_of(list_hierarchy(table, catalog), [&](const TablePtr& member) {
-        return calls_routines(*member, catalog);
-      }));
+  return Value::from_bool(table && calls_replica_routines(table, catalog));
+}
+
+Value get_batchable_events(Arguments arguments, const CallContext& call) {
+  require_worker(*call.execution);
+  CatalogReader catalog(*call.execution);
+  const TablePtr table = catalog.find_table(static_cast<ObjectId>(arguments[0].get_integer()));
+  return Value::from_integer(table ? compute_batchable_events(table, catalog) : 0);
 }
 
 // The arguments are a schema, a name, and a result of hash_subscribed_table(). Fails unless that
@@ -258,6 +245,11 @@ FunctionTable make_subscription_functions() {
                          {kOid},
                          kBool,
                          check_subscribed_routines,
+                         Volatility::kStable},
+                        {"holdfast_get_batchable_events",
+                         {kOid},
+                         kInt4,
+                         get_batchable_events,
                          Volatility::kStable},
                         {"holdfast_lock_subscribed_table",
                          {kText, kText, kInt8},

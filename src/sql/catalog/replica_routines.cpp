@@ -1,0 +1,77 @@
+#include "sql/catalog/replica_routines.h"
+
+#include "sql/catalog/partitions.h"
+#include "sql/catalog/routines.h"
+#include "sql/resolved/dependencies.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr std::uint8_t kInsert = to_integer(TriggerEvent::kInsert);
+constexpr std::uint8_t kUpdate = to_integer(TriggerEvent::kUpdate);
+constexpr std::uint8_t kDelete = to_integer(TriggerEvent::kDelete);
+
+struct RoutineCall {
+  ObjectId routine_id;
+  std::uint8_t events;
+  const TriggerDefinition* trigger = nullptr;  // Null in a default or a check.
+};
+
+using CallVisitor = absl::FunctionRef<void(const RoutineCall&)>;
+
+// `table` may also be a domain.
+void visit_calls(const TableDefinition& table, CatalogReader& catalog, CallVisitor visit) {
+  const auto visit_expression = [&](const StoredExpression& expression, std::uint8_t events) {
+    for (const ObjectId id : collect_dependencies(expression, table.id).routine_ids)
+      visit({id, events});
+  };
+  for (const TriggerDefinition& trigger : table.triggers) {
+    if (!is_trigger_enabled(trigger.state, ReplicationRole::kSubscription)) continue;
+    // An update that moves a row to another partition fires the other two kinds.
+    const std::uint8_t events = trigger.events | (table.is_partition ? kUpdate : 0);
+    visit({trigger.routine_id, events, &trigger});
+    visit_expression(trigger.condition, events);
+  }
+  for (const CheckDefinition& check : table.checks)
+    visit_expression(check.expression, kInsert | kUpdate);
+  for (const ColumnDefinition& column : table.columns) {
+    visit_expression(column.default_expression, kInsert | (column.is_generated() ? kUpdate : 0));
+    if (column.domain_id == kNoObject) continue;
+    if (const TablePtr domain = catalog.find_table(column.domain_id))
+      visit_calls(*domain, catalog, visit);
+  }
+}
+
+// Returns the events of `call` whose changes may share a statement.
+std::uint8_t get_batchable_events(const RoutineCall& call, CatalogReader& catalog) {
+  const RoutinePtr routine = find_routine(call.routine_id, catalog);
+  if (!routine) return 0;
+  if (call.trigger == nullptr)
+    return routine->volatility == Volatility::kImmutable ? call.events : 0;
+  // An INSERT keeps the order of its rows, and a volatile BEFORE trigger sees the earlier ones.
+  return call.trigger->timing == TriggerTiming::kBefore &&
+                 routine->volatility == Volatility::kVolatile
+             ? kInsert
+             : 0;
+}
+
+}  // namespace
+
+bool calls_replica_routines(const TablePtr& table, CatalogReader& catalog) {
+  bool has_call = false;
+  for (const TablePtr& member : list_hierarchy(table, catalog))
+    visit_calls(*member, catalog, [&](const RoutineCall&) { has_call = true; });
+  return has_call;
+}
+
+std::uint8_t compute_batchable_events(const TablePtr& table, CatalogReader& catalog) {
+  std::uint8_t events = kInsert | kUpdate | kDelete;
+  for (const TablePtr& member : list_hierarchy(table, catalog)) {
+    visit_calls(*member, catalog, [&](const RoutineCall& call) {
+      events &= ~call.events | get_batchable_events(call, catalog);
+    });
+  }
+  return events;
+}
+
+}  // namespace holdfast::sql
