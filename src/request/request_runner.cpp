@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "protocol/cancel_marker.h"
+#include "request/remote_slot_step.h"
 #include "request/replication_steps.h"
 #include "request/statement_log.h"
 #include "request/string_staging.h"
@@ -42,6 +43,15 @@ SqlError convert_defect(const std::exception& exception, const Session& session)
     handle_unexpected_exception(exception);
   return {.sqlstate = sqlstate::kInternalError,
           .message = fmt::format("internal error: {}", exception.what())};
+}
+
+// For a closing session. An earlier primary may have committed its transaction.
+bool is_slot_drop_due(const Session& session) {
+  const std::optional<RemoteSlot>& slot = session.replication->remote_slot;
+  const Phase phase = session.progress->phase;
+  return slot && (phase == Phase::kDropRemoteSlot ||
+                  (slot->drop_condition == sql::SlotDropCondition::kRollback &&
+                   (phase != Phase::kCommit || !session.attempt.is_resumed())));
 }
 
 }  // namespace
@@ -135,7 +145,7 @@ void RequestRunner::run_request() {
     }
     finish_step();
     if (timed_statement_) finish_timing();
-    if (session_.attachment->is_closing) return;
+    if (session_.attachment->is_closing) break;
 
     const bool needs_input =
         progress.phase == Phase::kNextCommand && (!progress.query || *session_.copy_in);
@@ -155,6 +165,8 @@ void RequestRunner::run_request() {
         wait_for_stream_capacity();
     }
   }
+  if (session_.attachment->is_closing && is_slot_drop_due(session_))
+    drop_remote_slot(environment_, session_);
 }
 
 // A step may change much more than it writes: each SET mirrors all settings again.
@@ -166,8 +178,23 @@ void RequestRunner::wait_for_stream_capacity() {
 
 void RequestRunner::run_step() {
   const RequestProgress& progress = *session_.progress;
-  if (progress.phase == Phase::kCommit) {
+  const std::optional<RemoteSlot>& slot = session_.replication->remote_slot;
+  if (progress.phase == Phase::kCommit && slot &&
+      slot->drop_condition == sql::SlotDropCondition::kCommit) {
+    // DROP SUBSCRIPTION defers no check. The rest of its commit follows the drop of the slot.
+    statement_timer_.cancel();
+    if (session_.handle->get_summary().has_writes && commit_writes())
+      ++environment_.statistics.commit_count;
+    session_.progress.edit().phase = Phase::kDropRemoteSlot;
+  } else if (progress.phase == Phase::kCommit) {
     commit_transaction();
+    if (slot && progress.phase != Phase::kCommit) session_.replication.edit().remote_slot.reset();
+  } else if (progress.phase == Phase::kDropRemoteSlot) {
+    const bool is_committed = slot->drop_condition == sql::SlotDropCondition::kCommit;
+    const bool needs_ready = slot->needs_ready_for_query;
+    drop_remote_slot(environment_, session_);
+    session_.progress.edit().phase = is_committed ? Phase::kCommit : Phase::kNextCommand;
+    if (needs_ready) send_ready_for_query();
   } else if (progress.phase == Phase::kContinueCall) {
     continue_call();
   } else if (progress.phase == Phase::kDeliverNotifications) {
@@ -283,6 +310,14 @@ void RequestRunner::handle_error(SqlError error) {
   progress.is_cancel_requested = false;
   progress.execution = {};
   progress.commit = {};
+  if (const std::optional<RemoteSlot>& slot = session_.replication->remote_slot) {
+    if (slot->drop_condition == sql::SlotDropCondition::kRollback) {
+      session_.replication.edit().remote_slot->needs_ready_for_query = needs_ready;
+      progress.phase = Phase::kDropRemoteSlot;
+      return;
+    }
+    session_.replication.edit().remote_slot.reset();
+  }
   if (needs_ready) send_ready_for_query();
 }
 

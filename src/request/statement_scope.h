@@ -14,7 +14,7 @@ namespace holdfast {
 
 // The execution context of one step. It holds back the changes that SQL functions make to the
 // session until finish_step(), so that the step can be repeated.
-class StatementScope final : private sql::SessionServices {
+class StatementScope final : public sql::SessionServices, public sql::SlotDropScheduler {
  public:
   enum class Purpose : std::uint8_t {
     kDescription,  // Resolves names only, and does not fix the transaction's snapshot.
@@ -103,6 +103,13 @@ class StatementScope final : private sql::SessionServices {
   std::uint64_t get_step_hash() const override;
   LogPosition advance_slot(const std::string& name, LogPosition position) override;
   std::string export_snapshot() const override;
+
+  // Defined in remote_slot_step.cpp.
+  void schedule_slot_drop(const sql::SubscriptionDefinition& subscription,
+                          std::optional<sql::SlotDropCondition> condition) override;
+  bool is_slot_drop_scheduled() const override {
+    return session_.replication->remote_slot.has_value();
+  }
 
   // Defined in routine_services.cpp.
   class StepSavepoint;

@@ -19,6 +19,7 @@
 #include "session/routing_state.h"
 #include "session/settings.h"
 #include "session/statement_pool.h"
+#include "sql/catalog/slot_drop_scheduler.h"
 #include "sql/distribution/membership.h"
 #include "sql/privilege.h"
 #include "sql/sql_processor.h"
@@ -134,6 +135,7 @@ enum class Phase : std::uint8_t {
   kCommit,
   kContinueCall,          // After a COMMIT or ROLLBACK in a procedure or a DO block.
   kDeliverNotifications,  // Precedes the ReadyForQuery of a listening session.
+  kDropRemoteSlot,
 };
 
 // What precedes the rows of a statement.
@@ -213,10 +215,20 @@ struct SuspendedStatement {
   Duration timeout_start_offset{};  // That of the statement. See RequestProgress.
 };
 
+// A slot on a publisher that the end of the transaction may drop; see request/remote_slot_step.h.
+struct RemoteSlot {
+  std::string name;
+  std::string subscription_name;
+  std::string encrypted_connection;
+  sql::SlotDropCondition drop_condition{};
+  bool needs_ready_for_query = false;  // After the drop that follows an error.
+};
+
 // See request/replication_steps.h.
 struct ReplicationState {
   std::optional<logical::SenderState> sender;
   std::optional<CommitSequence> exported_sequence;  // Of CREATE_REPLICATION_SLOT.
+  std::optional<RemoteSlot> remote_slot;
 };
 
 struct SessionState {

@@ -37,8 +37,14 @@ class Publisher {
   virtual std::map<QualifiedName, SequencePosition> read_sequences(
       const std::set<QualifiedName>& names) = 0;
   virtual bool has_slot() = 0;
-  virtual void create_slot() = 0;
-  virtual void drop_slot() = 0;
+  // Ends the sender of an earlier worker or statement, which a paused primary may keep connected.
+  // The slot of an unfinished creation ends with it.
+  virtual void terminate_sender() = 0;
+  // Returns false if the slot exists.
+  virtual bool create_slot() = 0;
+  // Throws if there is no slot, or if another subscriber uses it.
+  virtual void check_slot_droppable() = 0;
+  virtual void drop_slot_if_present() = 0;
 };
 
 // What this node has seen of a subscription's worker.

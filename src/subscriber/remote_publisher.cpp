@@ -74,19 +74,36 @@ std::map<sql::QualifiedName, sql::SequencePosition> RemotePublisher::read_sequen
   return positions;
 }
 
-// The slot of an unfinished CREATE_REPLICATION_SLOT ends with its sender.
-bool RemotePublisher::has_slot() {
-  terminate_sender();
-  return !connection_.run_query(format_slot_query("1")).empty();
-}
+bool RemotePublisher::has_slot() { return !connection_.run_query(format_slot_query("1")).empty(); }
 
-void RemotePublisher::create_slot() {
+bool RemotePublisher::create_slot() try {
   connection_.run_query(fmt::format("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput NOEXPORT_SNAPSHOT",
                                     quote_identifier(subscription_.slot_name)));
+  return true;
+} catch (SqlException& exception) {
+  if (exception.get_error().message.starts_with("the publisher reported 42710")) return false;
+  throw;
 }
 
-void RemotePublisher::drop_slot() {
+void RemotePublisher::check_slot_droppable() {
+  const TextRows rows = connection_.run_query(
+      format_slot_query("active_pid, active_pid IN (SELECT pid FROM pg_stat_activity WHERE "
+                        "application_name <> current_setting('application_name'))"),
+      2);
+  if (rows.empty()) {
+    sql::throw_formatted_error(sqlstate::kConnectionFailure,
+                               "replication slot \"{}\" does not exist on the publisher",
+                               subscription_.slot_name);
+  }
+  if (rows[0][1] != "t") return;
+  sql::throw_formatted_error(sqlstate::kConnectionFailure,
+                             "replication slot \"{}\" is active for PID {} on the publisher",
+                             subscription_.slot_name, rows[0][0]);
+}
+
+void RemotePublisher::drop_slot_if_present() {
   terminate_sender();
+  if (!has_slot()) return;
   connection_.run_query("DROP_REPLICATION_SLOT " + quote_identifier(subscription_.slot_name));
 }
 

@@ -23,12 +23,12 @@ class RemotePublisher final : public sql::Publisher {
   std::map<sql::QualifiedName, sql::SequencePosition> read_sequences(
       const std::set<sql::QualifiedName>& names) override;
   bool has_slot() override;
-  void create_slot() override;
-  void drop_slot() override;
+  bool create_slot() override;
+  void terminate_sender() override;
+  void check_slot_droppable() override;
+  void drop_slot_if_present() override;
 
   LogPosition read_confirmed_position();
-  // Ends the sender of an earlier worker, which a paused primary may keep connected.
-  void terminate_sender();
   void start_stream(LogPosition position);
 
   // The result is valid until the next call.

@@ -5,6 +5,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/publications.h"
 #include "sql/catalog/sequences.h"
+#include "sql/catalog/slot_drop_scheduler.h"
 #include "sql/ddl/replication_options.h"
 #include "sql/ddl/role_ddl.h"
 #include "sql/distribution/distribution_context.h"
@@ -88,6 +89,11 @@ class SubscriptionEditor {
                           "{} cannot run inside a transaction block", statement_.command_tag);
   }
 
+  // Precondition: require_sole_statement() has returned.
+  [[nodiscard]] SlotDropScheduler& get_drop_scheduler() const {
+    return dynamic_cast<SlotDropScheduler&>(context_.session);
+  }
+
   void require_enabled() const {
     if (subscription_.is_enabled) return;
     throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
@@ -113,11 +119,26 @@ class SubscriptionEditor {
     subscription_.id = access_.get_writer().allocate_id();
     if (!connects) return send_warning("subscription was created, but is not connected");
     refresh_tables(copies_data);
-    if (!creates_slot) return;
-    call_publisher([is_repeated = context_.session.is_step_repeated()](Publisher& publisher) {
-      if (!is_repeated || !publisher.has_slot()) publisher.create_slot();
-      return true;
-    });
+    if (creates_slot) create_slot();
+  }
+
+  // The drop is scheduled only for a name that was free, so it never hits another subscriber's
+  // slot.
+  void create_slot() {
+    SlotDropScheduler& scheduler = get_drop_scheduler();
+    const bool is_repeated = scheduler.is_slot_drop_scheduled();
+    const auto create_if_absent = [is_repeated](Publisher& publisher) {
+      if (is_repeated) publisher.terminate_sender();
+      return (is_repeated && publisher.has_slot()) || publisher.create_slot();
+    };
+    const bool is_free = is_repeated || !call_publisher(&Publisher::has_slot);
+    if (is_free) scheduler.schedule_slot_drop(subscription_, SlotDropCondition::kRollback);
+    if (!is_free || !call_publisher(create_if_absent)) {
+      scheduler.schedule_slot_drop(subscription_, std::nullopt);
+      throw_formatted_error(sqlstate::kConnectionFailure,
+                            "replication slot \"{}\" already exists on the publisher",
+                            subscription_.slot_name);
+    }
     editor_.send_notice(
         fmt::format("created replication slot \"{}\" on publisher", subscription_.slot_name));
   }
@@ -129,8 +150,8 @@ class SubscriptionEditor {
     if (subscription_.slot_name.empty()) return;
     require_sole_statement();
     try {
-      call_publisher([is_repeated = context_.session.is_step_repeated()](Publisher& publisher) {
-        if (!is_repeated || publisher.has_slot()) publisher.drop_slot();
+      call_publisher([](Publisher& publisher) {
+        publisher.check_slot_droppable();
         return true;
       });
     } catch (SqlException& exception) {
@@ -138,8 +159,7 @@ class SubscriptionEditor {
           "To leave the slot alone, DISABLE the subscription and SET (slot_name = NONE).";
       throw;
     }
-    editor_.send_notice(
-        fmt::format("dropped replication slot \"{}\" on publisher", subscription_.slot_name));
+    get_drop_scheduler().schedule_slot_drop(subscription_, SlotDropCondition::kCommit);
   }
 
   void set_options() {

@@ -1,0 +1,110 @@
+"""CREATE and DROP SUBSCRIPTION change the publisher's slot only if they commit."""
+
+import psycopg
+import pytest
+from change_stream import ChangeStream, get_sqlstate
+from history import REFUSAL_SQLSTATE
+from holdfast_tools.cluster import wait_until
+from node_tools import kill_and_restart
+from postgres_tools import query_column, query_value, start_call
+from replicated_workload import wait_until_copied
+from subscription_link import CREATE_SALES, Link
+
+LIST_SLOTS = "SELECT slot_name FROM pg_replication_slots WHERE NOT temporary"
+LIST_SUBSCRIPTIONS = "SELECT subname FROM pg_subscription"
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(spares=0)
+
+
+@pytest.fixture
+def link(cluster, postgres_uri):
+    link = Link(postgres_uri, cluster)
+    link.execute_on_both(CREATE_SALES)
+    link.publisher.execute("CREATE PUBLICATION feed FOR ALL TABLES")
+    return link
+
+
+@pytest.mark.parametrize("role, is_prepared", [("standby", False), ("primary", True)])
+def test_refused_creation_leaves_no_slot(cluster, link, postgres_uri, role, is_prepared):
+    # The creation of the slot waits for this transaction.
+    with psycopg.connect(postgres_uri) as writer:
+        writer.execute("INSERT INTO sales VALUES (1)")
+        creation = start_call(lambda: link.subscriber.execute(link.statement, prepare=is_prepared))
+        wait_until(lambda: query_column(link.publisher, LIST_SLOTS))
+        cluster.kill_node(role)
+    with pytest.raises(psycopg.Error) as error:
+        creation.result()
+    assert error.value.sqlstate == REFUSAL_SQLSTATE
+    assert query_column(link.publisher, LIST_SLOTS) == []
+    cluster.start_processes()
+    link.subscriber.execute(link.statement)
+    wait_until_copied(link.subscriber)
+    link.check_tables("sales")
+
+
+@pytest.mark.parametrize("function", ["pg_cancel_backend", "pg_terminate_backend"])
+def test_interrupted_creation_leaves_no_slot(cluster, link, function):
+    administrator = cluster.open_connection()
+    session_id = link.subscriber.info.backend_pid
+    cluster.kill_node("standby")
+    creation = start_call(link.subscriber.execute, link.statement)
+    wait_until(lambda: query_column(link.publisher, f"{LIST_SLOTS} AND NOT active"))
+    administrator.execute(f"SELECT {function}({session_id})")
+    with pytest.raises(psycopg.Error):
+        creation.result()
+    wait_until(lambda: query_column(link.publisher, LIST_SLOTS) == [])
+
+
+def test_failed_statements_keep_the_slot_of_another_subscriber(link, postgres_uri):
+    link.publisher.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+    assert get_sqlstate(link.subscriber.execute, link.statement) == "08006"
+    link.subscriber.execute(f"{link.statement} WITH (create_slot = false, enabled = false)")
+    with ChangeStream(postgres_uri):
+        assert get_sqlstate(link.subscriber.execute, "DROP SUBSCRIPTION feed") == "08006"
+    assert query_column(link.publisher, LIST_SLOTS) == ["feed"]
+    assert query_column(link.subscriber, LIST_SUBSCRIPTIONS) == ["feed"]
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_refused_drop_keeps_the_slot(cluster, link, is_prepared):
+    link.subscriber.execute(link.statement)
+    wait_until_copied(link.subscriber)
+    notices = []
+    link.subscriber.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+
+    def drop_subscription():
+        link.subscriber.execute("DROP SUBSCRIPTION feed", prepare=is_prepared)
+
+    with cluster.pause_node("standby"):
+        assert get_sqlstate(drop_subscription) == REFUSAL_SQLSTATE
+    assert query_column(link.publisher, LIST_SLOTS) == ["feed"]
+    link.publisher.execute("INSERT INTO sales VALUES (1)")
+    link.check_tables("sales")
+    drop_subscription()
+    assert query_column(link.publisher, LIST_SLOTS) == []
+    assert notices == ['dropped replication slot "feed" on publisher']
+
+
+def test_drop_continues_after_a_takeover(cluster, link, postgres_uri):
+    link.subscriber.execute(f"{link.statement} WITH (enabled = false)")
+    observer = cluster.open_connection()
+    blocked_count = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+    # Only the step after the commit calls this function.
+    signature = "pg_terminate_backend(int, bigint)"
+    link.publisher.execute(
+        f"""ALTER FUNCTION {signature} RENAME TO terminate_backend;
+            SET allow_system_table_mods = on;
+            CREATE FUNCTION pg_catalog.pg_terminate_backend(int) RETURNS bool STABLE LANGUAGE sql
+                AS 'SELECT terminate_backend($1) FROM (SELECT count(*) FROM public.sales) s'"""
+    )
+    with psycopg.connect(postgres_uri) as blocker:
+        blocker.execute("LOCK sales")
+        drop = start_call(link.subscriber.execute, "DROP SUBSCRIPTION feed")
+        wait_until(lambda: query_value(link.publisher, blocked_count))
+        assert query_column(observer, LIST_SUBSCRIPTIONS) == []
+        kill_and_restart(cluster, "primary")
+    drop.result()
+    assert query_column(link.publisher, LIST_SLOTS) == []
