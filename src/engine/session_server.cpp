@@ -9,6 +9,7 @@
 #include "common/overloaded.h"
 #include "engine/image_round.h"
 #include "protocol/gateway_cancel_key.h"
+#include "txn/sender_priority.h"
 
 namespace holdfast {
 namespace {
@@ -174,7 +175,7 @@ void SessionServer::route_request(ClientId client_id, Request request) {
     return ended_sessions_.answer_request(make_orphan_request(client_id, request));
   }
   const SessionWorker::Admission admission{
-      .is_throttled = !host_.has_stream_capacity(),
+      .is_throttled = !host_.has_stream_capacity() || has_lagging_sender(transactions_),
       .has_crashed_peer =
           host_.has_crashed_peer(make_request_label(*route, request.sequence_number)),
       .is_inherited_waiter =

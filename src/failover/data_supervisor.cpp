@@ -46,6 +46,20 @@ std::exception_ptr DataSupervisor::check_verification(
   return data->get_verifier().get_failure();
 }
 
+std::vector<PeerLogStatus> DataSupervisor::list_peer_logs() const {
+  const std::vector<PeerStatus> live_statuses = peers_.get_live_statuses();
+  std::vector<PeerLogStatus> statuses;
+  for (const Voter& voter : register_.get_record().voters) {
+    if (voter.is_arbiter || voter.node_name == context_.self.node_name) continue;
+    PeerLogStatus& status = statuses.emplace_back();
+    if (const PeerStatus* peer = peers_.find_last_status(voter.node_name)) {
+      status = {peer->member, &peer->log,
+                std::ranges::count(live_statuses, peer->member, &PeerStatus::member) > 0};
+    }
+  }
+  return statuses;
+}
+
 void DataSupervisor::handle_tick() {
   reload_data_if_needed();
   reopen_oversized_data_if_needed();

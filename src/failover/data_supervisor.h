@@ -13,7 +13,8 @@
 namespace holdfast {
 
 // Decides when a node closes its data to replace or reload it: because it is corrupt, or does not
-// fit the disk. To the other nodes that is a restart.
+// fit the disk. To the other nodes that is a restart. It also tells RemoteLog which nodes have the
+// WAL that this one lacks.
 class DataSupervisor {
  public:
   // `restart_incarnation` closes the data with the given condition.
@@ -25,7 +26,9 @@ class DataSupervisor {
         register_(pair_register),
         peers_(peers),
         role_log_(role_log),
-        restart_incarnation_(std::move(restart_incarnation)) {}
+        restart_incarnation_(std::move(restart_incarnation)) {
+    context.list_peer_logs = [this] { return list_peer_logs(); };
+  }
 
   // Returns the message of `failure`, that of a task, unless a copy from a peer can repair it.
   std::optional<std::string> handle_failure(const std::exception_ptr& failure);
@@ -38,6 +41,7 @@ class DataSupervisor {
   void handle_tick();
 
  private:
+  [[nodiscard]] std::vector<PeerLogStatus> list_peer_logs() const;
   void reload_data_if_needed();
   [[nodiscard]] bool can_replace_oversized_data() const;
   void replace_oversized_data(const std::string& cause);

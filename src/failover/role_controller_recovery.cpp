@@ -170,12 +170,18 @@ bool RoleController::fetch_missing_slot_log(const std::optional<Member>& preferr
       has_fetched_slot_log_) {
     return false;
   }
+  // The preferred source may itself lack a part of that WAL.
   std::optional<Member> source;
+  Lsn base_lsn = log.end_position.lsn;
   for (const PeerStatus& peer : peers_.get_live_statuses()) {
-    if (peer.log.data_id != log.data_id || peer.log.base_lsn >= log.end_position.lsn) continue;
-    if (peer.member == preferred_source ||
-        (!source && peer.log.contains_position(log.end_position)))
+    const bool is_preferred = peer.member == preferred_source;
+    if (peer.log.data_id != log.data_id ||
+        (!is_preferred && !peer.log.contains_position(log.end_position)))
+      continue;
+    if (peer.log.base_lsn < base_lsn || (source && is_preferred && peer.log.base_lsn == base_lsn)) {
       source = peer.member;
+      base_lsn = peer.log.base_lsn;
+    }
   }
   if (!source) return false;
   report_step(

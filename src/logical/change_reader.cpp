@@ -9,6 +9,8 @@ namespace {
 // Each batch waits in the queues of a worker and of the write thread, so its size bounds the rate.
 constexpr std::size_t kMaxBatchSize = std::size_t{1} << 20;
 constexpr std::size_t kMaxScannedSize = std::size_t{4} << 20;  // By one call.
+// The size of the unread WAL is accurate to a segment.
+constexpr std::uint64_t kUnreadSizeTolerance = std::uint64_t{32} << 20;
 // Computing a restart point visits every open transaction, while all requests wait.
 constexpr Duration kRestartPointInterval = std::chrono::seconds(2);
 
@@ -27,8 +29,7 @@ ChangeReader::ChangeReader(StatementTask& task, SlotManager& slots, std::string 
                            StreamPosition position)
     : slots_(slots),
       slot_name_(std::move(slot_name)),
-      scanner_(task.get_scheduler(), slots.get_wal(), slots.get_slot(slot_name_).restart_lsn,
-               slot_name_),
+      scanner_(task.get_scheduler(), slots, slots.get_slot(slot_name_).restart_lsn, slot_name_),
       position_(position),
       buffer_(task.get_memory_budget()) {}
 
@@ -55,7 +56,15 @@ void ChangeReader::extend_batch(ChangeBatch& batch, StatementTask& task) {
     position_ = {get_scanned_position()};
   batch.end_position = position_;
   const TimePoint now = task.get_scheduler().get_loop().get_time();
-  if (scanned_size >= kMaxScannedSize || now >= next_restart_point_time_) add_restart_point(now);
+  size_since_restart_point_ += scanned_size;
+  if (size_since_restart_point_ >= kMaxScannedSize || now >= next_restart_point_time_)
+    add_restart_point(now);
+}
+
+bool ChangeReader::is_falling_behind() {
+  const std::uint64_t size = slots_.get_wal().get_size_after(scanner_.get_lsn());
+  min_unread_size_ = std::min(min_unread_size_, size);
+  return size > std::max(slots_.get_max_wal_size() / 4, min_unread_size_ + kUnreadSizeTolerance);
 }
 
 void ChangeReader::store_annotations(const SettledEntry& entry, ChangeBatch& batch) {
@@ -133,7 +142,7 @@ std::string_view ChangeReader::read_range(const ChangeBuffer::Range& range, Stat
   if (!second_scanner_ || !second_scanner_->is_before(range) ||
       second_scanner_->get_log().is_overtaken() ||
       wal.get_size_after(second_scanner_->get_lsn()) > wal.get_size_after(start_lsn)) {
-    second_scanner_.emplace(task.get_scheduler(), wal, start_lsn, slot_name_);
+    second_scanner_.emplace(task.get_scheduler(), slots_, start_lsn, slot_name_);
   }
   scanned_range_.clear();
   second_scanner_->append_range(scanned_range_, range, task);
@@ -142,6 +151,7 @@ std::string_view ChangeReader::read_range(const ChangeBuffer::Range& range, Stat
 
 void ChangeReader::add_restart_point(TimePoint now) {
   next_restart_point_time_ = now + kRestartPointInterval;
+  size_since_restart_point_ = 0;
   CommittedLogCursor point = scanner_.get_log().get_cursor();
   point.restart_lsn = ChangeLogger::get_period_start(point.restart_lsn);
   if (restart_points_.empty() || restart_points_.back().restart_lsn < point.restart_lsn)

@@ -2,7 +2,6 @@
 
 #include "sql/types/value_errors.h"
 #include "storage/storage_error.h"
-#include "txn/slot_manager.h"
 
 namespace holdfast::logical {
 

@@ -4,6 +4,7 @@
 
 #include "logical/change_buffer.h"
 #include "txn/committed_log_reader.h"
+#include "txn/slot_manager.h"
 
 namespace holdfast::logical {
 
@@ -17,13 +18,15 @@ class ChangeScanner {
   };
 
   // Starts after `start_lsn`. The first change of a write set may then lack its first fragments.
-  ChangeScanner(Scheduler& scheduler, WriteAheadLog& wal, Lsn start_lsn, std::string slot_name)
-      : log_(scheduler, wal, {start_lsn, start_lsn}),
+  ChangeScanner(Scheduler& scheduler, const SlotManager& slots, Lsn start_lsn,
+                std::string slot_name)
+      : log_(scheduler, slots.get_wal(), {start_lsn, start_lsn}, &slots.get_peer_log()),
         slot_name_(std::move(slot_name)),
         start_lsn_(start_lsn) {}
 
   // Moves to the next entry, and returns it, or null at the end of the settled log. Suspends.
-  // Throws 55000 if the WAL has been recycled, and XX001 if it is damaged.
+  // Throws 55000 if every node has recycled the WAL, 57P03 if only an absent node has it, and XX001
+  // if it is damaged.
   const SettledEntry* read_entry();
   // Returns the next change of that entry.
   std::optional<Change> take_change();

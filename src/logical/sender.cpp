@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kBatchInterval = std::chrono::milliseconds(5);
 // The client's messages wait for the reply.
 constexpr Duration kMaxWaitTime = std::chrono::milliseconds(100);
+// After the changes are read, this covers their formatting, the reply and the next request.
+constexpr Duration kPriorityTime = std::chrono::milliseconds(100);
 constexpr Duration kPingInterval = std::chrono::seconds(10);
 
 }  // namespace
@@ -31,6 +33,11 @@ ChangeBatch Sender::read_batch(const SenderState& state, const std::optional<Sta
       activity.reply_time = update->send_time;
     }
 
+    const auto extend_priority = [&] {
+      if (reader->is_falling_behind()) slots.extend_sender_priority(kPriorityTime);
+    };
+    extend_priority();
+
     EventLoop& loop = task.get_scheduler().get_loop();
     const TimePoint deadline = loop.get_time() + kMaxWaitTime;
     const bool may_wait = is_at_end_ && !is_keepalive_requested_;
@@ -45,8 +52,11 @@ ChangeBatch Sender::read_batch(const SenderState& state, const std::optional<Sta
     activity.transaction_count += std::ranges::count_if(batch.parts, &TransactionPart::is_last);
     activity.decoded_size += batch.changes.size();
     activity.spilled_size += reader->take_spilled_size();
+    if (is_at_end_) return;
+    extend_priority();
     // The reply is mirrored, so a stream that catches up is a bulk writer.
-    if (!is_at_end_) task.wait_for_stream_capacity();
+    task.wait_for_stream_capacity();
+    extend_priority();
   });
   return batch;
 }

@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "common/network.h"
 #include "common/random.h"
@@ -16,6 +17,7 @@
 #include "coordination/member.h"
 #include "replication/coverage_mark.h"
 #include "replication/failover_timeouts.h"
+#include "replication/log_description.h"
 #include "replication/monitored_disk.h"
 #include "replication/replica_options.h"
 #include "replication/running_clock.h"
@@ -34,6 +36,13 @@ struct SkippedWrites {
   DataId data_id{};
   Position position;
   std::set<WriteId> write_ids;
+};
+
+// The last status of another data node.
+struct PeerLogStatus {
+  Member member;
+  const LogDescription* log = nullptr;  // Null if there has been none. Valid until a suspension.
+  bool is_live = false;
 };
 
 // What all components of one replica share.
@@ -60,6 +69,9 @@ struct NodeContext {
   std::function<bool(WitnessRequest)> request_witness = [](WitnessRequest) { return false; };
   // Called with the position that such a voter has synced.
   std::function<void(Position)> on_witness = [](Position) {};
+  std::function<std::vector<PeerLogStatus>()> list_peer_logs = [] {
+    return std::vector<PeerLogStatus>();
+  };
   // From the latest crash notices of the other nodes.
   std::deque<TaskLabel> crash_labels;
   std::map<std::string, TimePoint> handshake_warning_times;  // By peer name.

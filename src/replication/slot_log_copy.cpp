@@ -92,8 +92,9 @@ bool SlotLogImporter::append_chunk(std::string_view chunk) {
 SlotLogExporter::SlotLogExporter(NodeContext& context, LocalData& data, Position end_position,
                                  Lsn received_lsn)
     : context_(context),
-      read_lsn_(std::max({data.find_slot_lsn().value_or(end_position.lsn),
-                          data.get_log().get_wal().get_base_position().lsn, received_lsn})),
+      read_lsn_(std::max(
+          received_lsn != Lsn{} ? received_lsn : data.find_slot_lsn().value_or(end_position.lsn),
+          data.get_log().get_wal().get_base_position().lsn)),
       end_lsn_(end_position.lsn),
       reader_(data.get_log().get_wal(), read_lsn_),
       retention_(data.get_log().get_retention(), read_lsn_,

@@ -1,5 +1,7 @@
 #include "replication/stream_source.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -40,8 +42,11 @@ void StreamSource::accept_copy(const CopyRequest& request, std::unique_ptr<PeerC
   context_.logger.info("sending the {} to node {}",
                        request.slot_log_end ? "WAL of the replication slots" : "data file",
                        request.node_name);
-  copies_[request.node_name] =
-      std::make_unique<CopySender>(context_, data_, request, std::move(channel));
+  // A primary has several readers of the WAL.
+  const std::string key = request.slot_log_end
+                              ? fmt::format("{}/{}", request.node_name, ++log_transfer_count_)
+                              : request.node_name;
+  copies_[key] = std::make_unique<CopySender>(context_, data_, request, std::move(channel));
 }
 
 BackupPiece StreamSource::take_backup_piece(const BackupRequest& request) {

@@ -76,6 +76,7 @@ class StreamSource {
   TimePoint mirror_receive_time_;
   bool is_mirror_frozen_ = false;
   std::optional<TimePoint> last_transfer_time_;
+  std::uint64_t log_transfer_count_ = 0;
   BulkLogAllowance bulk_allowance_;
   std::function<void(FollowerFeed&)> observer_;
   Timer spare_timer_;

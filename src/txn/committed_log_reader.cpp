@@ -30,10 +30,10 @@ void visit_records(const WalEntry& entry, Visitors... visitors) {
 }  // namespace
 
 CommittedLogReader::CommittedLogReader(Scheduler& scheduler, WriteAheadLog& wal,
-                                       CommittedLogCursor cursor)
+                                       CommittedLogCursor cursor, PeerLog* peer_log)
     : scheduler_(scheduler),
-      scanner_(wal, cursor.restart_lsn),
-      reader_(wal, cursor.restart_lsn),
+      scanner_(wal, peer_log, cursor.restart_lsn),
+      reader_(wal, peer_log, cursor.restart_lsn),
       settled_lsn_(cursor.restart_lsn),
       read_lsn_(cursor.restart_lsn),
       returned_lsn_(cursor.returned_lsn) {}

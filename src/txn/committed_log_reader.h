@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "storage/write_ahead_log.h"
 #include "txn/data_records.h"
+#include "txn/peer_log.h"
 
 namespace holdfast {
 
@@ -44,7 +44,8 @@ struct CommittedLogCursor {
 // Precondition: the log is not truncated while the reader exists.
 class CommittedLogReader {
  public:
-  CommittedLogReader(Scheduler& scheduler, WriteAheadLog& wal, CommittedLogCursor cursor);
+  CommittedLogReader(Scheduler& scheduler, WriteAheadLog& wal, CommittedLogCursor cursor,
+                     PeerLog* peer_log = nullptr);
 
   // Returns the next entry, whose payload is valid until the next call, or nothing if that entry is
   // not settled yet or is_overtaken(). Suspends. Throws CorruptionError or DecodeError.
@@ -87,8 +88,8 @@ class CommittedLogReader {
   void commit_transaction(const CommitRecord& record, SettledEntry& result);
 
   Scheduler& scheduler_;
-  WalReader scanner_;  // Runs ahead of `reader_`, to the record that settles its next entry.
-  WalReader reader_;
+  PairLogReader scanner_;  // Runs ahead of `reader_`, to the record that settles its next entry.
+  PairLogReader reader_;
   std::deque<ScannedEntry> scanned_entries_;  // Those between the two.
   Lsn settled_lsn_;
   Lsn read_lsn_;

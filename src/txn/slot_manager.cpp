@@ -316,7 +316,8 @@ void SlotManager::update_slots() {
       slot.owner_id = {};
       edit_activity(name).reader.reset();
     }
-    if (slot.state == SlotState::kReady && slot.restart_lsn < get_wal().get_base_position().lsn) {
+    if (slot.state == SlotState::kReady && slot.restart_lsn < get_wal().get_base_position().lsn &&
+        !get_peer_log().may_have_entries_after(slot.restart_lsn)) {
       spdlog::warn("replication slot \"{}\" is lost: it needs the WAL after LSN {}", name,
                    to_integer(slot.restart_lsn));
       slot.state = SlotState::kLost;

@@ -5,7 +5,7 @@
 #include <memory>
 #include <set>
 
-#include "storage/write_ahead_log.h"
+#include "txn/peer_log.h"
 #include "txn/slot_table.h"
 #include "txn/statement_task.h"
 
@@ -46,6 +46,7 @@ class SlotManager {
   struct Resources {
     TransactionManager& transactions;
     WriteAheadLog& wal;
+    PeerLog& peer_log;
     std::uint64_t max_wal_size;  // That the slots may retain.
     HistoryId history_id;
     std::function<bool(SessionId)> has_session;
@@ -101,8 +102,16 @@ class SlotManager {
   [[nodiscard]] std::vector<SlotStatus> list_slots();
   [[nodiscard]] SlotStatistics get_statistics() const;
   [[nodiscard]] WriteAheadLog& get_wal() const { return resources_.wal; }
+  [[nodiscard]] PeerLog& get_peer_log() const { return resources_.peer_log; }
   [[nodiscard]] HistoryId get_history_id() const { return resources_.history_id; }
   [[noreturn]] static void throw_lost_slot(std::string_view name);
+
+  // See txn/sender_priority.h. The priority lasts until `duration` has passed.
+  void extend_sender_priority(Duration duration) {
+    sender_priority_end_ = std::max(sender_priority_end_, loop_.get_time() + duration);
+  }
+  [[nodiscard]] bool has_sender_priority() const { return loop_.get_time() < sender_priority_end_; }
+  [[nodiscard]] std::uint64_t get_max_wal_size() const { return resources_.max_wal_size; }
 
   void stop_maintenance() { maintenance_timer_.cancel(); }
 
@@ -124,6 +133,7 @@ class SlotManager {
   EventLoop& loop_ = resources_.transactions.scheduler.get_loop();
   std::map<std::string, SlotActivity> activities_;
   std::map<std::string, TimePoint> drop_times_;
+  TimePoint sender_priority_end_ = TimePoint::min();
   Timer maintenance_timer_{loop_, [this] { update_slots(); }};
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include "txn/sender_priority.h"
 
 namespace holdfast {
 namespace {
@@ -18,6 +19,7 @@ void TransactionQuota::account_for_record(std::size_t size) {
   unchecked_record_size_ += size + kRecordOverhead;
   if (unchecked_record_size_ >= kRecordSizePerCheck) {
     unchecked_record_size_ = kRecordOverhead;
+    wait_for_lagging_senders(task_.get_manager());
     task_.get_manager().wait_for_stream_capacity();
   } else if (!is_first_record) {
     return;

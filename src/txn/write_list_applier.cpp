@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "txn/row_writer.h"
+#include "txn/sender_priority.h"
 #include "txn/snapshot_log.h"
 
 namespace holdfast {
@@ -229,6 +230,7 @@ bool apply_write_list(TransactionManager& manager, const WriteList& list) {
 }
 
 void prepare_long_list(TransactionManager& manager, const WriteList& list) {
+  wait_for_lagging_senders(manager);
   manager.wait_for_stream_capacity();
   PageStore& pages = manager.versions.get_pages();
   TreeSlot::wait_for_write_capacity(pages);

@@ -1,6 +1,7 @@
 """A large transaction or a damaged WAL on one node costs no slot its changes."""
 
 import re
+import shutil
 from contextlib import suppress
 from pathlib import Path
 
@@ -8,10 +9,11 @@ import psycopg
 import psycopg2
 import psycopg2.errors
 import pytest
-from change_stream import ChangeStream
+from change_stream import ChangeStream, get_sqlstate
 from disk_faults import invert_bytes, limit_disk_capacity, preload_injector
 from holdfast_tools.cluster import wait_until
-from node_tools import wait_until_settled
+from node_tools import kill_nodes, promote_node, wait_until_settled
+from postgres_tools import query_value
 
 MEBIBYTE = 1 << 20
 
@@ -109,3 +111,70 @@ def test_damaged_wal_of_the_primary_is_replaced(cluster):
 
     assert wait_until(read_first_rows) == [("1", "damaged on disk")]
     wait_until(lambda: "installed the data copy" in cluster.get_log_path(primary).read_text())
+
+
+def promote_node_without_slot_wal(cluster, has_copied):
+    """Leave the slot with 41 unread commits, whose WAL the primary lacks. Returns a connection."""
+    cluster.restart_with_node_options(disk_reserve="32MB", checkpoint_wal_size="8MB")
+    connection = cluster.open_connection()
+    create_slot(connection)
+    connection.execute("INSERT INTO sales VALUES (1)")
+    node = cluster.find_node("spare")
+    for sale_id in range(2, 42):
+        connection.execute(
+            f"""INSERT INTO sales SELECT -id, repeat('x', 1000) FROM generate_series(1, 1000) id;
+                DELETE FROM sales WHERE id < 0; INSERT INTO sales VALUES ({sale_id})"""
+        )
+    first_segment = min(Path(node.data_directory).glob("wal-*[0-9]"))
+    kill_nodes(cluster, [node])
+    if has_copied:
+        for path in Path(node.data_directory).iterdir():
+            path.unlink()
+    limit_disk_capacity(node, 128 * MEBIBYTE)
+    cluster.start_processes()
+    if has_copied:
+        wait_until(lambda: "the disk has no space for it" in cluster.get_log_path(node).read_text())
+    else:
+        wait_until(lambda: not first_segment.exists())
+    wait_until_settled(cluster)
+    limit_disk_capacity(node, 4096 * MEBIBYTE)
+    promote_node(cluster, node)
+    return connection
+
+
+def read_last_ids(stream, count):
+    return [int(stream.read_transaction()[-1][2]["N"][0]) for _ in range(count)]
+
+
+@pytest.mark.parametrize("has_copied", [True, False])
+def test_primary_reads_the_wal_that_it_lacks_from_a_peer(create_cluster, monkeypatch, has_copied):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(buffer_pool="16MB")
+    connection = promote_node_without_slot_wal(cluster, has_copied)
+    with ChangeStream(cluster.uri) as stream:
+        assert read_last_ids(stream, 5) == list(range(1, 6))
+        cluster.kill_node("standby")
+        connection.execute("INSERT INTO sales VALUES (42)")
+        assert read_last_ids(stream, 37) == list(range(6, 43))
+
+
+def test_slot_is_lost_only_with_the_last_copy_of_its_wal(create_cluster, monkeypatch):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(buffer_pool="16MB")
+    connection = promote_node_without_slot_wal(cluster, has_copied=True)
+    peers = [cluster.find_node("spare"), cluster.find_node("standby")]
+    kill_nodes(cluster, peers[:1])
+    shutil.rmtree(peers[0].data_directory)
+    cluster.start_processes()
+    kill_nodes(cluster, peers[1:])
+    shutil.rmtree(peers[1].data_directory)
+    cluster.start_processes()
+    is_lost = "SELECT wal_status = 'lost' FROM pg_replication_slots"
+    with ChangeStream(cluster.uri) as stream:
+        assert read_last_ids(stream, 1) == [1]
+    assert not query_value(connection, is_lost)
+
+    for node in peers:
+        limit_disk_capacity(node, 128 * MEBIBYTE)
+    wait_until(lambda: query_value(connection, is_lost))
+    assert get_sqlstate(ChangeStream, cluster.uri) == "55000"

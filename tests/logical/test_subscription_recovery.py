@@ -3,8 +3,10 @@
 import signal
 
 import pytest
+from change_stream import ChangeStream, get_sqlstate
 from crash_tools import crash_busy_primary
 from holdfast_tools.cluster import wait_until
+from node_tools import kill_and_restart, wait_until_busy
 from postgres_tools import query_column, query_value
 from recovery_tools import run_command
 from replicated_workload import wait_until_copied
@@ -13,8 +15,7 @@ from subscription_link import CREATE_SALES, LAST_ERROR, Link
 IS_ENABLED = "SELECT subenabled FROM pg_subscription"
 
 
-@pytest.mark.parametrize("is_copied", [False, True])
-def test_change_that_crashes_a_primary_disables_the_subscription(cluster, link, is_copied):
+def create_endless_trigger(link):
     link.execute_on_both(CREATE_SALES)
     link.subscriber.execute(
         """CREATE FUNCTION count_forever() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -23,6 +24,11 @@ def test_change_that_crashes_a_primary_disables_the_subscription(cluster, link, 
                FOR EACH ROW EXECUTE FUNCTION count_forever();
            ALTER TABLE sales ENABLE REPLICA TRIGGER endless"""
     )
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_change_that_crashes_a_primary_disables_the_subscription(cluster, link, is_copied):
+    create_endless_trigger(link)
     if is_copied:
         link.publisher.execute(
             "INSERT INTO sales VALUES (1); CREATE PUBLICATION feed FOR ALL TABLES"
@@ -39,6 +45,40 @@ def test_change_that_crashes_a_primary_disables_the_subscription(cluster, link, 
     link.subscriber.execute("ALTER SUBSCRIPTION feed ENABLE")
     wait_until_copied(link.subscriber)
     link.check_tables("sales")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a killed node names no request")
+def test_change_that_gets_three_primaries_killed_disables_the_subscription(cluster, link):
+    create_endless_trigger(link)
+    link.subscribe_to_all()
+    link.publisher.execute("INSERT INTO sales VALUES (1)")
+    for _ in range(3):
+        wait_until_busy(cluster.find_node("primary"))
+        kill_and_restart(cluster, "primary")
+    assert not query_value(link.subscriber, IS_ENABLED)
+
+
+def test_stream_that_crashes_a_primary_is_not_repeated(cluster):
+    connection = cluster.open_connection()
+    connection.execute(
+        f"""{CREATE_SALES};
+            CREATE PUBLICATION feed FOR TABLE sales WHERE (md5(repeat('x', 9000000 + id)) = '')"""
+    )
+    for name in "feed", "other":
+        connection.execute(f"SELECT pg_create_logical_replication_slot('{name}', 'pgoutput')")
+    connection.execute("INSERT INTO sales SELECT generate_series(1, 10000)")
+    with ChangeStream(cluster.uri):
+        crash_busy_primary(cluster, signal.SIGABRT)
+    wait_until(
+        lambda: not query_value(connection, "SELECT bool_or(active) FROM pg_replication_slots")
+    )
+    with ChangeStream(cluster.uri) as stream:
+        assert get_sqlstate(stream.read_message) == "XX000"
+
+    connection.execute("SELECT pg_replication_slot_advance('other', pg_current_wal_lsn())")
+    connection.execute("ALTER PUBLICATION feed SET TABLE sales; INSERT INTO sales VALUES (0)")
+    with ChangeStream(cluster.uri, "other") as stream:
+        assert stream.read_new_rows() == [("0", None)]
 
 
 def test_error_of_the_publisher_names_no_transaction_to_skip(link):
