@@ -24,6 +24,9 @@ allocator did not know the blocks after the last used one at all.
 Sharing the undo's pages between checkpoints would halve the reservation and save its repeated writing, but changes the
 format; it was not built.
 
+**Still open.** While a rollback waits for space that another program has taken, DROP frees none, because the last checkpoint still has the table. Punching its leaves once the DROP is published would be safe for a replay,
+but the verifier, a data copy and a backup read every page of that checkpoint, and would take the holes for damage. That was not built. The expected failure is `test_space_returns_while_a_rollback_waits_for_it`.
+
 **A failed attempt.** The first fix of the startup passed the original cases, in which nodes no longer fill their disks. A
 test that appends blocks to the data file showed that the space never returned, which led to the allocator's part above.
 

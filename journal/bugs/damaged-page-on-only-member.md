@@ -28,6 +28,9 @@ rebuilt from its table, and a page could come from an archive or a backup. The o
 A further review (a model) agrees: the rows cannot be recovered from any node, but the refusal of commits is no necessity. The smallest complete fix is an operator's command that stores a page as lost,
 and XX001 in each reader of such a page, including purge, rollback and replay. Copying the damaged bytes alone would let one statement stop both members in turn. Neither was built.
 
+Two more designs were traced through the code, and not built. A replicated mark on the page's whole tree would keep statements and replay from it, but the cleanup of undo, the reclaimer, the cache warmer and the verifier read pages
+on their own, and each would end both members. Cutting the page out of a stopped node's file leaves index entries without rows, and a returning node would continue the same history with other rows, so it must create a new pair, as a restore does.
+
 **Many damaged pages.** A tester of the fix (a model) found that they were repaired one at a time, each after another start of the copy.
 After the second repair, the node now reads its whole file without the verification's rate limit, and rewrites all damaged
 pages in one checkpoint.
