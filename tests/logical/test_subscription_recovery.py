@@ -55,7 +55,10 @@ def test_change_that_gets_three_primaries_killed_disables_the_subscription(clust
     for _ in range(3):
         wait_until_busy(cluster.find_node("primary"))
         kill_and_restart(cluster, "primary")
-    assert not query_value(link.subscriber, IS_ENABLED)
+    is_enabled = query_value(link.subscriber, IS_ENABLED)
+    # PostgreSQL does not stop while a connected subscriber has not confirmed every change.
+    link.subscriber.execute("ALTER SUBSCRIPTION feed DISABLE")
+    assert not is_enabled
 
 
 def test_stream_that_crashes_a_primary_is_not_repeated(cluster):
