@@ -62,7 +62,7 @@ def test_plan_shape_matches_postgres(holdfast, servers, function_name, seed):
 
 @pytest.mark.parametrize("key", ["n / 3", "n % 9001", "nullif(n % 9001, 7)::text"])
 def test_batched_lookups_match_postgres(servers, key):
-    """The keys exceed RowBatch::kMinKeyCount, and repeat within a batch or only between batches."""
+    """The keys exceed JoinRowBatch::kMinKeyCount, and repeat within or only between batches."""
     rows = f"(SELECT n, {key} AS key FROM generate_series(1, 60000) n)"
     queries = [f"SELECT key, sum(n), count(*) FROM {rows} a GROUP BY key ORDER BY key"] + [
         f"SELECT count(*), sum(a.n), sum(b.n) FROM {rows} a {kind} JOIN {rows} b "

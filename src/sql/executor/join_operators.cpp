@@ -105,7 +105,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   void start_rows() override {
     if (!node_.is_inner_reusable || partitions_) finish_execution();
     if (batch_ != nullptr)
-      batch_ = std::make_unique<ProbeBatch>(RowBatch(slots_, node_.outer_slots));
+      batch_ = std::make_unique<ProbeBatch>(JoinRowBatch(slots_, node_.outer_slots));
     ++start_number_;
     matched_row_ids_.clear();
     unmatched_row_index_.reset();
@@ -210,15 +210,15 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
 
  private:
   struct ProbeBatch {
-    RowBatch rows;
-    std::array<JoinTable::Row*, RowBatch::kCapacity> first_matches{};
+    JoinRowBatch rows;
+    std::array<JoinTable::Row*, JoinRowBatch::kCapacity> first_matches{};
     std::size_t next_index = 0;
     bool is_last = false;
   };
 
   void start_reading_ahead() {
-    if (node_.reads_ahead && table_.get_keys().get_key_count() >= RowBatch::kMinKeyCount)
-      batch_ = std::make_unique<ProbeBatch>(RowBatch(slots_, node_.outer_slots));
+    if (node_.reads_ahead && table_.get_keys().get_key_count() >= JoinRowBatch::kMinKeyCount)
+      batch_ = std::make_unique<ProbeBatch>(JoinRowBatch(slots_, node_.outer_slots));
   }
 
   void fill_batch(ProbeBatch& batch) {

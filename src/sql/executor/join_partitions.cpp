@@ -80,7 +80,8 @@ void JoinPartitions::read_probe_batch() {
   while (const std::optional<KeyedRow> row = outer_rows_.read_keyed_row(outer_position_)) {
     probes_.push_back({row->key, row->row});
     table_.get_keys().prefetch_bucket(probes_.back().key.hash);
-    if (probes_.size() == RowBatch::kCapacity || !outer_rows_.continues_segment(outer_position_))
+    if (probes_.size() == JoinRowBatch::kCapacity ||
+        !outer_rows_.continues_segment(outer_position_))
       break;
   }
   for (Probe& probe : probes_) {

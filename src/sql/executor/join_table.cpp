@@ -24,7 +24,7 @@ void JoinTable::store_row(std::size_t key_number, std::string_view values) {
 
 void JoinTable::queue_row(KeyedRow row) {
   constexpr std::size_t kMaxQueuedSize = 2048;
-  if (keys_.get_key_count() < RowBatch::kMinKeyCount || row.key.empty() ||
+  if (keys_.get_key_count() < JoinRowBatch::kMinKeyCount || row.key.empty() ||
       row.key.size() + row.row.size() > kMaxQueuedSize) {
     if (!queued_rows_.empty()) insert_queued_rows();
     return insert_row(row);
@@ -34,7 +34,7 @@ void JoinTable::queue_row(KeyedRow row) {
   queued_rows_.push_back({key.hash, static_cast<std::uint32_t>(row.key.size()),
                           static_cast<std::uint32_t>(row.row.size())});
   queued_bytes_.append(row.key).append(row.row);
-  if (queued_rows_.size() == RowBatch::kCapacity || queued_bytes_.size() > kMaxQueuedSize)
+  if (queued_rows_.size() == JoinRowBatch::kCapacity || queued_bytes_.size() > kMaxQueuedSize)
     insert_queued_rows();
 }
 

@@ -13,13 +13,13 @@ namespace holdfast::sql {
 // the cache misses of a large KeyTable.
 //
 // The operator must restore the last row before it advances its input again.
-class RowBatch {
+class JoinRowBatch {
  public:
   static constexpr std::size_t kCapacity = 32;
   // A smaller table stays in the CPU's caches.
   static constexpr std::size_t kMinKeyCount = 4096;
 
-  RowBatch(Value* slot_values, std::vector<Slot> slots)
+  JoinRowBatch(Value* slot_values, std::vector<Slot> slots)
       : slot_values_(slot_values), slots_(std::move(slots)), values_(kCapacity * slots_.size()) {}
 
   [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
