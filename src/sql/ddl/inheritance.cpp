@@ -594,17 +594,20 @@ std::vector<TableDefinition*> edit_renamed_hierarchy(CatalogEditor& editor, Tabl
   if (!is_column && (check == nullptr || check->is_no_inherit)) return {&table};
   if (statement.relation.is_only && !table.children.empty()) throw_missing_recursion(table);
   const std::vector<TablePtr> members = editor.lock_hierarchy(table.id, LockMode::kAccessExclusive);
-  std::vector<TableDefinition*> tables;
+  std::set<ObjectId> member_ids;
+  for (const TablePtr& member : members) member_ids.insert(member->id);
+  CatalogReader& catalog = editor.open_reader();
   for (const TablePtr& member : members) {
-    const auto renamed_parent_count = std::ranges::count_if(member->parent_ids, [&](ObjectId id) {
-      return std::ranges::count(members, id, &TableDefinition::id) > 0;
-    });
-    if (count_parents(*member, statement.old_name, editor.open_reader()) > renamed_parent_count) {
+    const auto renamed_parent_count = std::ranges::count_if(
+        member->parent_ids, [&](ObjectId id) { return member_ids.contains(id); });
+    if (count_parents(*member, statement.old_name, catalog) > renamed_parent_count) {
       throw_formatted_error(sqlstate::kInvalidTableDefinition, "cannot rename inherited {} \"{}\"",
                             is_column ? "column" : "constraint", statement.old_name);
     }
-    tables.push_back(&editor.edit_table(member->id));
   }
+  std::vector<TableDefinition*> tables;
+  tables.reserve(members.size());
+  for (const TablePtr& member : members) tables.push_back(&editor.edit_table(member->id));
   return tables;
 }
 
