@@ -32,11 +32,12 @@ throttle had just admitted had no write id yet, and so looked like the blockers 
 **Still open.** The lock admits whole transactions. If one from each writer takes the build longer than a pause, it still falls behind; a longer
 pause would approach the promised 3 s. Inserts beyond the memory bound above are not counted, and remain a range.
 
-The first scan throttles nobody, because its sort has no point at which to release the lock. A writer that is n times as fast as the build
-therefore makes it take about 2n times as long, and a takeover repeats that on the grown table. The first draft of the takeover test
+**The first scan** at first throttled nobody, because its sort has no point at which to release the lock. A writer that was n times as fast as the build
+therefore made it take about 2n times as long, and a takeover repeated that on the grown table. A timer of the write thread now releases the lock, so the scan
+counts its rows like a round. The first draft of the takeover test
 kept its writer running until the build ended, and timed out after 120 s. That was no hang. In a traced run, the 800 slow rows at the kill became 10,700
 during the repeated scan and 17,450 by the end, which took 29 s, and the table check computes every key again. The test keeps its writer running,
-and took 57, 62 and 63 s in three runs. An expected failure shows the scan.
+and took 57, 62 and 63 s in three runs.
 
-**Tests.** `test_build_ends_beside_*`, of which one is an expected failure, as is `test_first_scan_keeps_up_with_a_writer_that_is_faster`, and
+**Tests.** `test_build_ends_beside_*`, of which one is an expected failure, `test_first_scan_keeps_up_with_a_writer_that_is_faster`, and
 `test_interrupted_build_stops_throttling`, in `tests/fault/test_concurrent_index.py`.

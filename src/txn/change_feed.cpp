@@ -8,22 +8,30 @@ namespace {
 
 // Recording inserts costs a writer at most transaction_memory_limit divided by this.
 constexpr std::size_t kRecordingMemoryDivisor = 64;
-// Finding the key, reading its old entry, and reading its new one.
-constexpr std::size_t kStepCountPerChange = 3;
 
 }  // namespace
 
-ChangeFeed::ChangeFeed(DataAccess& access, TreeId tree_id, std::function<void()> on_progress)
+ChangeFeed::ChangeFeed(DataAccess& access, TreeId tree_id,
+                       std::optional<CommitSequence> first_sequence,
+                       std::function<void()> on_progress)
     : access_(access),
       tree_id_(tree_id),
       on_progress_(std::move(on_progress)),
-      snapshot_(take_snapshot()),
+      snapshot_(take_snapshot(first_sequence)),
       counted_sequence_(snapshot_->get_reader().get_snapshot_sequence()) {
   access_.get_manager().versions.start_recording_inserts(
       tree_id_, access_.get_manager().transaction_memory_limit / kRecordingMemoryDivisor);
 }
 
 ChangeFeed::~ChangeFeed() { access_.get_manager().versions.stop_recording_inserts(tree_id_); }
+
+void ChangeFeed::record_inserts_until_end() {
+  access_.assert_write_thread();
+  TransactionManager& manager = access_.get_manager();
+  manager.versions.record_inserts_until_end(
+      access_.get_session_id(), tree_id_,
+      manager.transaction_memory_limit / kRecordingMemoryDivisor);
+}
 
 std::size_t ChangeFeed::advance_snapshot(Visitor visit_old, Visitor visit_new,
                                          StepCounter count_steps) {
@@ -50,10 +58,12 @@ std::size_t ChangeFeed::count_new_steps() {
   return change_count * kStepCountPerChange;
 }
 
-std::unique_ptr<DataAccess> ChangeFeed::take_snapshot() const {
+std::unique_ptr<DataAccess> ChangeFeed::take_snapshot(
+    std::optional<CommitSequence> sequence) const {
   access_.assert_write_thread();
   return std::make_unique<DataAccess>(access_.get_manager(), access_.get_session_id(),
-                                      access_.get_interrupts());
+                                      access_.get_interrupts(),
+                                      AccessOptions{.snapshot_sequence = sequence});
 }
 
 ChangeFeed::RangeEndsByBegin ChangeFeed::find_changed_ranges(CommitSequence last_sequence,

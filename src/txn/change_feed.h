@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "txn/data_access.h"
@@ -20,11 +21,23 @@ class ChangeFeed {
   // Receives a number of completed steps, the unit of work of advance_snapshot(). May suspend.
   using StepCounter = absl::FunctionRef<void(std::size_t)>;
 
-  // `on_progress` is called for each undo record and each entry that the feed reads.
-  ChangeFeed(DataAccess& access, TreeId tree_id, std::function<void()> on_progress);
+  // Finding the key, reading its old entry, and reading its new one.
+  static constexpr std::size_t kStepCountPerChange = 3;
+
+  // `on_progress` is called for each undo record and each entry that the feed reads. The first
+  // snapshot is `first_sequence`, which the caller has kept pinned, or else the latest one.
+  ChangeFeed(DataAccess& access, TreeId tree_id, std::optional<CommitSequence> first_sequence,
+             std::function<void()> on_progress);
   ChangeFeed(const ChangeFeed&) = delete;
   ChangeFeed& operator=(const ChangeFeed&) = delete;
   ~ChangeFeed();
+
+  [[nodiscard]] CommitSequence get_snapshot_sequence() const {
+    return snapshot_->get_reader().get_snapshot_sequence();
+  }
+  // Keeps the undo of bulk inserts exact until the transaction ends, for a later feed of the tree.
+  // Precondition: the transaction has writes.
+  void record_inserts_until_end();
 
   void visit_snapshot(Visitor visit) { visit_range(*snapshot_, {}, visit); }
   // Moves to the latest snapshot. Visits the old entries of all keys that may have changed, and
@@ -42,7 +55,8 @@ class ChangeFeed {
   using ChangeVisitor =
       absl::FunctionRef<void(std::string_view first_key, std::string_view last_key)>;
 
-  [[nodiscard]] std::unique_ptr<DataAccess> take_snapshot() const;
+  [[nodiscard]] std::unique_ptr<DataAccess> take_snapshot(
+      std::optional<CommitSequence> sequence = std::nullopt) const;
   RangeEndsByBegin find_changed_ranges(CommitSequence last_sequence, StepCounter count_steps);
   void visit_changes(CommitSequence previous_sequence, CommitSequence last_sequence,
                      ChangeVisitor visit);

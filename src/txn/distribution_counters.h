@@ -1,6 +1,6 @@
 #pragma once
 
-// Counters without a tree that only the pairs of a distributed database have. Their ids follow
+// Counters without a tree that only the pairs of a distributed database use. Their ids follow
 // those of system_trees.h.
 
 #include "common/ids.h"
@@ -22,5 +22,8 @@ inline constexpr TreeId kSequenceShareCounter{100};
 inline constexpr TreeId kSkippedHistoryCounter{101};
 // The share that the pair last split off for a promoted pair, encoded like kSequenceShareCounter.
 inline constexpr TreeId kOfferedShareCounter{102};
+
+// The time as of which the pair's data was last restored, in microseconds since the Unix epoch.
+inline constexpr TreeId kRestoreTimeCounter{103};
 
 }  // namespace holdfast

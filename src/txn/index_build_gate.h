@@ -12,10 +12,13 @@
 
 namespace holdfast {
 
-// Takes the gate as the session's provisional lock, and waits for the commits that are past it.
-// Returns false, without the lock, if that takes long or a prepared transaction has written the
-// table.
-[[nodiscard]] bool try_close_index_gate(DataAccess& access, IndexBuildId build_id);
+inline constexpr Duration kIndexGateTimeout = std::chrono::milliseconds(100);
+
+// Takes the gate as the session's provisional lock, and waits for the commits that are past it,
+// including the prepared branches of a distributed database. Returns false, without the lock, if
+// that exceeds `timeout` or a transaction that a client has prepared has written the table.
+[[nodiscard]] bool try_close_index_gate(DataAccess& access, IndexBuildId build_id,
+                                        Duration timeout);
 
 // A transaction creates this in the step that has handled its last mark, and keeps it until it has
 // stored its commit outcome.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "common/memory_budget.h"
@@ -18,7 +19,9 @@
 namespace holdfast {
 
 class HelperPool;
+class Interrupts;
 class SlotManager;
+struct IndexBuildProgress;
 
 // The transactional state of one node. It belongs to the write thread; see worker_link.h.
 struct TransactionManager {
@@ -94,6 +97,10 @@ struct TransactionManager {
   LockTable locks;
   AttemptTable attempts;
   absl::btree_set<SessionId> sessions_past_index_gates;  // See IndexGatePassage.
+  // By the tree of the table. See index_build_progress.h. Not mirrored.
+  absl::btree_map<TreeId, std::shared_ptr<IndexBuildProgress>> index_builds;
+  // By the session that has started the pause. See vote_pause.h. Not mirrored.
+  absl::btree_map<SessionId, TimePoint> vote_pause_deadlines;
   WaitGraph global_waits;  // What the pairs of a distributed database have reported. Not mirrored.
   // The rows that SKIP LOCKED has chosen in lists that are not yet applied. Only workers use it.
   alignas(kFalseSharingSize) KeyOwnerTable claimed_keys;
@@ -103,6 +110,10 @@ struct TransactionManager {
   // Suspends a statement that produces records faster than the stream accepts them.
   std::function<void()> wait_for_stream_capacity = [] {};
   std::function<void()> wait_for_short_backlog = [] {};  // See PrimaryHost.
+  // Suspends until the other pairs of a distributed database have `bound`, or the one that another
+  // session has just requested, and returns which. See sql/catalog/sequence_bounds.h. May be null.
+  std::function<std::int64_t(TreeId sequence_id, std::int64_t bound, Interrupts&)>
+      announce_sequence_bound;
 };
 
 // Lets other tasks and timers stop a running statement.

@@ -154,7 +154,16 @@ void TransactionTable::erase_transaction(SessionId session_id) {
     --key_changer_counts_[std::countr_zero(mask)];
   }
   written_size_ -= get_transaction(session_id).written_size;
+  if (const auto tree_id = get_transaction(session_id).recorded_tree_id)
+    stop_recording_inserts(*tree_id);
   transactions_.erase_value(session_id);
+}
+
+void TransactionTable::record_inserts_until_end(SessionId session_id, TreeId tree_id,
+                                                std::size_t max_transaction_size) {
+  start_recording_inserts(tree_id, max_transaction_size);
+  if (const auto previous_id = std::exchange(get_transaction(session_id).recorded_tree_id, tree_id))
+    stop_recording_inserts(*previous_id);
 }
 
 bool TransactionTable::has_open_writes(SessionId session_id, WriteId first_write_id) const {
@@ -364,6 +373,15 @@ void TransactionTable::mark_system_tree(WriteSet& write_set, TreeId tree_id) {
 void TransactionTable::visit_publications(CommitSequence previous_sequence,
                                           CommitSequence last_sequence,
                                           absl::FunctionRef<void(const WriteSet&)> visit) const {
+  for (auto entry = restored_write_sets_.upper_bound(previous_sequence);
+       entry != restored_write_sets_.end() && entry->first <= last_sequence;) {
+    const CommitSequence sequence = entry->first;
+    WriteSetList write_sets;
+    for (; entry != restored_write_sets_.end() && entry->first == sequence; ++entry)
+      write_sets.push_back(entry->second);
+    for (const std::shared_ptr<WriteSet>& write_set : write_sets) visit(*write_set);
+    entry = restored_write_sets_.upper_bound(sequence);
+  }
   const auto count_through = [&](CommitSequence sequence) {
     const auto get_sequence = [&](const auto& write_set) {
       return update_state(*write_set).commit_sequence;

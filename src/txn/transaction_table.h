@@ -51,6 +51,7 @@ struct Transaction {
   std::uint64_t written_size = 0;  // See TransactionTable::count_written_bytes().
   absl::InlinedVector<std::shared_ptr<WriteSet>, 5> write_sets;  // Ascending, and never empty.
   mutable std::shared_ptr<IndexCatchUpLog> index_catch_ups;      // Null before the first one.
+  std::optional<TreeId> recorded_tree_id;  // See TransactionTable::record_inserts_until_end().
 
   [[nodiscard]] bool is_committing() const { return state == WriteState::kCommitting; }
 };
@@ -180,6 +181,10 @@ class TransactionTable {
   void stop_recording_inserts(TreeId tree_id) {
     recording_limits_.erase(recording_limits_.find(tree_id));
   }
+  // Like start_recording_inserts(), until the session's transaction, which must have writes, ends
+  // or calls this again.
+  void record_inserts_until_end(SessionId session_id, TreeId tree_id,
+                                std::size_t max_transaction_size);
   // Called after a write has replaced a version of the undone write set `write_id`, which made the
   // undone versions of `key` unreachable. Frees their undo records in reserved write sets.
   void discard_overwritten_undo(WriteId write_id, TreeId tree_id, std::string_view key);
@@ -231,8 +236,8 @@ class TransactionTable {
   }
   [[nodiscard]] std::optional<CommitSequence> get_oldest_published_commit() const;
   // Visits the write sets that were published after `previous_sequence`, up to `last_sequence`. The
-  // former must be at least that of an unexpired snapshot taken on this node as the primary.
-  // `visit` may suspend, and the iteration ends early if that snapshot expires.
+  // former must be at least that of an unexpired snapshot. `visit` may suspend, and the
+  // iteration ends early if that snapshot expires.
   void visit_publications(CommitSequence previous_sequence, CommitSequence last_sequence,
                           absl::FunctionRef<void(const WriteSet&)> visit) const;
   [[nodiscard]] bool has_open_writes(SessionId session_id, WriteId first_write_id) const;

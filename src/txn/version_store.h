@@ -175,6 +175,10 @@ class VersionStore {
     table_.start_recording_inserts(tree_id, max_transaction_size);
   }
   void stop_recording_inserts(TreeId tree_id) { table_.stop_recording_inserts(tree_id); }
+  void record_inserts_until_end(SessionId session_id, TreeId tree_id,
+                                std::size_t max_transaction_size) {
+    table_.record_inserts_until_end(session_id, tree_id, max_transaction_size);
+  }
   [[nodiscard]] PageStore& get_pages() const { return pages_; }
 
   // See ReplicatedState for both. Implemented in version_store_checkpoint.cpp.

@@ -114,11 +114,13 @@ def test_build_ends_beside_transactions_that_each_take_it_seconds(cluster, conne
     check_build_has_ended(connection, builder, build)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the first scan throttles no writer")
 def test_first_scan_keeps_up_with_a_writer_that_is_faster(cluster, connection):
-    builder, build = start_slow_build(cluster, connection, slow_row_count=ROW_COUNT)
-    for batch_index in range(500):
-        insert_slow_rows(connection, batch_index, row_count=50)
+    """Without a throttle, the writer would quadruple the slow rows during the scan."""
+    builder, build = start_slow_build(cluster, connection, slow_row_count=3000)
+    for batch_index in range(1800):
+        if build.done():
+            break
+        insert_slow_rows(connection, batch_index)
     check_build_has_ended(connection, builder, build)
 
 

@@ -8,13 +8,12 @@
 #include "sql/binder/definition_binder.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/index_versions.h"
+#include "sql/ddl/index_builder.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/pending_checks.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sorted_feeds.h"
-#include "sql/ddl/writer_throttle.h"
 #include "sql/distribution/distributed_tables.h"
-#include "sql/distribution/lock_polling.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/index_catch_up.h"
@@ -25,14 +24,9 @@
 #include "sql/planner/call_effects.h"
 #include "sql/planner/planner.h"
 #include "sql/statistics/statement_statistics.h"
-#include "txn/change_feed.h"
-#include "txn/index_build_gate.h"
-#include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
 namespace {
-
-constexpr Duration kFirstFinalRoundTimeout = std::chrono::milliseconds(20);
 
 std::uint64_t count_snapshot_rows(DataAccess& access, const TableDefinition& table) {
   std::uint64_t row_count = 0;
@@ -56,23 +50,6 @@ void prepare_scan(CatalogEditor& editor, const TableDefinition& table) {
   if (has_newer_row || row_count != count_snapshot_rows(editor.get_access(), table)) {
     throw_concurrent_change(fmt::format("table \"{}\"", table.name));
   }
-}
-
-// Binds a plan that writes the rows of `table` with at most one index and no other constraint.
-WritePlanPtr bind_storage_plan(CatalogEditor& editor, const TableDefinition& table,
-                               const IndexDefinition* secondary_index) {
-  TableDefinition storage{table.id,   table.schema,  table.name,
-                          table.kind, table.tree_id, table.columns};
-  storage.shard_column = table.shard_column;
-  for (ColumnDefinition& column : storage.columns) {
-    column.default_expression = column.generation_expression = {};
-  }
-  if (const IndexDefinition* key = table.find_primary_key()) storage.indexes.push_back(*key);
-  if (secondary_index != nullptr) storage.indexes.push_back(*secondary_index);
-  auto plan = std::make_shared<WritePlan>(*bind_write_plan(
-      std::make_shared<const TableDefinition>(std::move(storage)), editor.open_binding_context()));
-  plan->logging = nullptr;
-  return plan;
 }
 
 void check_not_null(const TableDefinition& table, const ColumnDefinition& column, const Row& row) {
@@ -121,108 +98,6 @@ void run_conversions(CatalogEditor& editor, const TableDefinition& old_table,
     throw_object_in_use("write table", old_table.name);
 }
 
-// Maintains one secondary index from stored rows.
-class IndexBuilder {
- public:
-  IndexBuilder(CatalogEditor& editor, const TableDefinition& table, const IndexDefinition& index)
-      : owner_role_(editor.get_context(), table),
-        tree_id_(index.tree_id),
-        plan_(bind_storage_plan(editor, table, &index)),
-        position_(plan_->indexes.size() - 1),
-        runtime_(editor.get_context()),
-        writer_(plan_, runtime_, nullptr),
-        decoder_(table, list_targets(index)),
-        row_(table.columns.size()) {}
-
-  // `visit_rows` calls its argument with each row, in key order.
-  void add_all_rows(absl::FunctionRef<void(ChangeFeed::Visitor)> visit_rows) {
-    ByteArena arena(runtime_);
-    std::vector<KeyValue> entries;
-    const auto write_entry = [&](std::string_view key, std::string_view value) {
-      const std::string_view bytes = arena.copy_bytes(key, value);
-      entries.push_back({bytes.substr(0, key.size()), bytes.substr(key.size())});
-      // An oversized key fails before more of them are copied.
-      if (entries.size() < kInsertBatchSize && key.size() <= kMaxKeySize) return;
-      insert_entries(entries);
-      entries.clear();
-      arena.clear();
-    };
-    if (plan_->table->indexes.back().is_inverted()) {
-      TokenFeed feed(runtime_, write_entry);
-      visit_rows([&](const Entry& row_entry) {
-        decode_row(row_entry);
-        feed.start_row(row_key_);
-        writer_.visit_index_tokens(position_, row_key_, row_,
-                                   [&](std::string_view token) { feed.add_token(token); });
-      });
-      feed.flush_entries();
-    } else {
-      SortedFeed feed(runtime_, write_entry);
-      visit_rows([&](const Entry& row_entry) {
-        visit_entries(row_entry, [&](KeyValue entry) { feed.add_entry(entry.key, entry.value); });
-      });
-      feed.flush_entries();
-    }
-    insert_entries(entries);
-  }
-
-  void add_row(const Entry& row_entry) {
-    visit_entries(row_entry, [&](KeyValue entry) {
-      writer_.insert_index_entry(position_, entry.key, entry.value);
-    });
-  }
-
-  void remove_row(const Entry& row_entry) {
-    visit_entries(row_entry, [&](KeyValue entry) {
-      runtime_.get_access().get_writer().erase_entry(tree_id_, entry.key);
-    });
-  }
-
- private:
-  static constexpr std::size_t kInsertBatchSize = 128;
-
-  // An ordinary insertion splits a full leaf, and reports a duplicate key.
-  void insert_entries(std::span<const KeyValue> entries) {
-    const bool can_append = !plan_->table->indexes.back().has_exclusion();
-    for (std::size_t appended_count = can_append ? 1 : 0; !entries.empty();
-         entries = entries.subspan(1 + appended_count)) {
-      writer_.insert_index_entry(position_, entries.front().key, entries.front().value);
-      if (appended_count > 0)
-        appended_count =
-            runtime_.get_access().get_writer().append_entries(tree_id_, entries.subspan(1));
-    }
-  }
-
-  static std::vector<RowDecoder::Target> list_targets(const IndexDefinition& index) {
-    std::vector<RowDecoder::Target> targets;
-    targets.reserve(index.referenced_columns.size());
-    for (const ColumnNumber number : index.referenced_columns) {
-      targets.push_back({number, static_cast<std::uint32_t>(get_column_index(number))});
-    }
-    return targets;
-  }
-
-  void decode_row(const Entry& row_entry) {
-    row_key_ = row_entry.key;
-    decoder_.decode_row(row_key_, row_entry.value, row_.data());
-  }
-
-  void visit_entries(const Entry& row_entry, absl::FunctionRef<void(KeyValue)> visit) {
-    decode_row(row_entry);
-    writer_.visit_index_entries(position_, row_key_, row_, visit);
-  }
-
-  OwnerRoleScope owner_role_;
-  TreeId tree_id_;
-  WritePlanPtr plan_;
-  std::size_t position_;
-  StatementRuntime runtime_;
-  TableWriter writer_;
-  RowDecoder decoder_;
-  Row row_;
-  std::string row_key_;
-};
-
 }  // namespace
 
 TableScanner open_table_scanner(CatalogEditor& editor, const TableDefinition& table) {
@@ -233,75 +108,11 @@ TableScanner open_table_scanner(CatalogEditor& editor, const TableDefinition& ta
 void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId index_id) {
   IndexBuilder builder(editor, table, *table.find_index(index_id));
   prepare_scan(editor, table);
-  builder.add_all_rows([&](ChangeFeed::Visitor visit) {
+  builder.add_all_rows([&](IndexBuilder::RowVisitor visit) {
     Scanner scanner(editor.get_access().get_reader(), table.tree_id, {}, ScanDirection::kForward,
                     ReadMode::kLatest);
     while (const Entry* entry = scanner.read_next()) visit(*entry);
   });
-}
-
-void build_index_concurrently(CatalogEditor& editor, const TableDefinition& table,
-                              ObjectId index_id) {
-  DataAccess& access = editor.get_access();
-  access.get_locks().release_provisional_lock();
-  IndexBuilder builder(editor, table, *table.find_index(index_id));
-  EventLoop& loop = access.get_scheduler().get_loop();
-  std::optional<TimePoint> lock_deadline;  // Set while a final round holds the provisional lock.
-  WriterThrottle throttle(access, table.id);
-  ChangeFeed changes(access, table.tree_id, [&] {
-    throttle.release_expired_lock();
-    if (!lock_deadline || loop.get_time() < *lock_deadline) return;
-    access.get_locks().release_provisional_lock();
-    lock_deadline.reset();
-  });
-  builder.add_all_rows([&](ChangeFeed::Visitor visit) { changes.visit_snapshot(visit); });
-
-  const auto apply_changes = [&] {
-    access.advance_command();
-    throttle.start_round(changes);
-    return changes.advance_snapshot([&](const Entry& row) { builder.remove_row(row); },
-                                    [&](const Entry& row) { builder.add_row(row); },
-                                    [&](std::size_t step_count) {
-                                      if (!lock_deadline)
-                                        throttle.count_applied_steps(changes, step_count);
-                                    });
-  };
-  // Each round applies what was committed during the previous one, for as long as that shrinks.
-  const auto catch_up = [&] {
-    for (std::size_t row_count = apply_changes(); row_count > 0;) {
-      const std::size_t previous_row_count = std::exchange(row_count, apply_changes());
-      if (row_count >= previous_row_count) break;
-    }
-  };
-  // A gate stops no statement, but lasts until the commit, which a client must not be able to
-  // delay.
-  const bool can_use_gate =
-      editor.get_context().is_sole_ddl && editor.get_context().distribution == nullptr;
-  const auto stop_commits = [&] {
-    const std::string key = make_table_lock_key(table.id);
-    LockClient& locks = access.get_locks();
-    if (!can_use_gate) {
-      const auto probe_deadlock = make_deadlock_probe(key, LockMode::kShare, editor.get_context());
-      return locks.lock_key_with_backoff(kTableLockSpace, key, LockMode::kShare, [&] {
-        catch_up();
-        probe_deadlock();
-      });
-    }
-    while (!locks.wait_for_current_holders(kTableLockSpace, key, LockMode::kShare, catch_up) &&
-           !try_close_index_gate(access, {table.id, table.find_index(index_id)->tree_id})) {
-    }
-  };
-  // One round must complete under the lock. Its timeout grows, because the throttle cannot make a
-  // round smaller than the transactions that it admits at a time.
-  for (Duration timeout = kFirstFinalRoundTimeout; !lock_deadline; timeout += timeout / 2) {
-    stop_commits();
-    throttle.transfer_lock();
-    lock_deadline = loop.get_time() + std::max(timeout, throttle.get_hold_timeout());
-    apply_changes();
-  }
-  if (can_use_gate) return;
-  lock_table(access, table.id, LockMode::kShare);
-  access.get_locks().release_provisional_lock();
 }
 
 void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,

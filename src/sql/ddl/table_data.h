@@ -15,8 +15,8 @@ namespace holdfast::sql {
 // Fills the empty tree of a secondary index of `table`. Throws 23505 for a duplicate key.
 void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId index_id);
 
-// The same beside writers, under a SHARE UPDATE EXCLUSIVE lock: builds from a snapshot, applies the
-// later commits, and takes a SHARE lock for the last of them. Not for a transaction snapshot.
+// The same beside writers. Defined in concurrent_index_build.cpp. If the statement has index stages
+// (index_build_stages.h), it leaves the last rounds to those.
 void build_index_concurrently(CatalogEditor& editor, const TableDefinition& table,
                               ObjectId index_id);
 

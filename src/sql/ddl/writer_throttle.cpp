@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "txn/provisional_lock.h"
 #include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
@@ -32,7 +33,7 @@ void WriterThrottle::start_round(ChangeFeed& changes) {
 
 void WriterThrottle::count_applied_steps(ChangeFeed& changes, std::size_t step_count) {
   round_.applied_count += static_cast<std::int64_t>(step_count);
-  if (lock_deadline_) {
+  if (release_timer_.is_pending()) {
     if (round_.get_deficit() > 0) return;
     round_.deficit_at_timeout.reset();
     return release_lock();
@@ -65,22 +66,24 @@ void WriterThrottle::pause_writers(ChangeFeed& changes) {
     round_.next_sample_time = loop_.get_time() + kAttemptInterval;
     return;
   }
-  lock_deadline_ = loop_.get_time() + hold_timeout_;
+  release_timer_.start_after(hold_timeout_);
   count_committed_rows(changes);
 }
 
 // The timeout grows until a pause applies more than the transactions between two pauses add.
 void WriterThrottle::release_expired_lock() {
-  if (!lock_deadline_ || loop_.get_time() < *lock_deadline_) return;
   if (round_.deficit_at_timeout && round_.get_deficit() >= *round_.deficit_at_timeout)
     hold_timeout_ = std::min(hold_timeout_ + hold_timeout_ / 2, kMaxHoldTimeout);
   round_.deficit_at_timeout = round_.get_deficit();
   release_lock();
 }
 
+// A routine of the index may be waiting for another lock, so its queue entry must stay.
 void WriterThrottle::release_lock() {
-  access_.get_locks().release_provisional_lock();
-  lock_deadline_.reset();
+  access_.assert_write_thread();
+  access_.get_manager().locks.release_transaction_locks(access_.get_session_id(),
+                                                        kProvisionalNumber);
+  release_timer_.cancel();
 }
 
 }  // namespace holdfast::sql

@@ -17,11 +17,9 @@ class WriterThrottle {
   void start_round(ChangeFeed& changes);
   // Suspends. Precondition: the caller does not hold the provisional lock.
   void count_applied_steps(ChangeFeed& changes, std::size_t step_count);
-  // Must be called often during a round.
-  void release_expired_lock();
   // The throttle may hold the lock after a round. This makes the caller responsible for its
   // release.
-  void transfer_lock() { lock_deadline_.reset(); }
+  void transfer_lock() { release_timer_.cancel(); }
   [[nodiscard]] Duration get_hold_timeout() const { return hold_timeout_; }
 
  private:
@@ -41,6 +39,7 @@ class WriterThrottle {
   void count_committed_rows(ChangeFeed& changes);
   void activate_if_backlog_grows(ChangeFeed& changes);
   void pause_writers(ChangeFeed& changes);
+  void release_expired_lock();
   void release_lock();
 
   DataAccess& access_;
@@ -49,7 +48,8 @@ class WriterThrottle {
   bool is_active_ = false;
   Duration hold_timeout_;
   LockBackoff backoff_;
-  std::optional<TimePoint> lock_deadline_;  // Set while the throttle holds the lock.
+  // Pending while the throttle holds the lock. A sort or a slow key calls no other function.
+  Timer release_timer_{loop_, [this] { release_expired_lock(); }};
   RoundState round_;
 };
 

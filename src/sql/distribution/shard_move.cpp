@@ -95,7 +95,7 @@ class ShardRowFinder {
  private:
   struct FollowedTable {
     FollowedTable(const TablePtr& table, DataAccess& access)
-        : table_id(table->id), decoder(*table), feed(access, table->tree_id, [] {}) {}
+        : table_id(table->id), decoder(*table), feed(access, table->tree_id, std::nullopt, [] {}) {}
 
     ObjectId table_id;
     RowShardDecoder decoder;
