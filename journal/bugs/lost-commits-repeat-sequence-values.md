@@ -14,9 +14,16 @@ A reply that follows `nextval` without a commit now waits until the counter is i
 **Rejected.** A gap after the promotion: nothing bounds the lost values. Ranges leased from another pair: `nextval` would depend on that pair in normal operation. Logging 32 values ahead, as PostgreSQL does:
 it still needs the wait whenever the reserve is used up, and leaves gaps after each restart.
 
-**Still open.** If every pair is promoted at once, there is no donor. A new increment assigns the abandoned values to pairs again.
-`last_value`, and so `pg_dump`, lacks the position in the abandoned share (found by an independent tester). A bound would need `nextval` to depend on another pair. Each of the three has an xfail test.
+**Bounds.** The shares left three cases. If every pair was promoted at once, there was no donor. A new increment assigned the abandoned values to pairs again.
+And `last_value`, and so `pg_dump`, lacked the position in the abandoned share (found by an independent tester).
+
+Now `nextval` returns no value beyond a bound that it has announced to the other pairs, and a pair that has lost commits continues after the furthest bound of any. The bounds grow by an eighth
+of the values so far, and by at least 4,096, so `nextval` rarely waits. It waits for a silent pair once, for 1 s, and that pair gets the bound later. So `nextval` depends on no pair, and the shares remain for that interval.
+Carrying each connection's `currval` to its other pairs was rejected: it misses a value that another connection of a pool stores.
+
+**Still open.** A pair that returns values while it reaches no other, and is then promoted, leaves the last two cases. If all pairs lose a bound, they repeat only values that no row has.
 
 **Cost.** Each promotion halves one pair's share and wastes another's. A statement that draws a value in an open transaction takes one log sync longer.
+A promotion also skips up to 4,096 values, or an eighth of those so far.
 
-**Test.** `tests/distributed/test_unique_values.py`.
+**Test.** `tests/distributed/test_unique_values.py`, `test_sequence_bounds.py`.

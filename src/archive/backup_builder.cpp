@@ -86,7 +86,7 @@ class BackupBuilder {
       } else if (end_lsn_ < plan_.last_commit.lsn) {
         append_log_object(chunk);
       } else {
-        writer_.append_record(chunk, BackupTrailer{end_lsn_, plan_.last_commit.time});
+        writer_.append_record(chunk, BackupTrailer{end_lsn_, plan_.time});
         is_complete_ = true;
       }
     }

@@ -75,7 +75,8 @@ std::optional<RestorePlan> plan_with_object(const Timeline& timeline, const Rest
   if (later_base == base_lsns.begin() || *std::prev(later_base) < object.header.chain_start_lsn) {
     return std::nullopt;
   }
-  return RestorePlan{timeline, *std::prev(later_base), last_commit};
+  return RestorePlan{timeline, *std::prev(later_base), last_commit,
+                     target.time && !target.lsn ? *target.time : last_commit.time};
 }
 
 std::optional<RestorePlan> plan_on_timeline(const Timeline& timeline, const RestoreTarget& target) {
@@ -123,6 +124,14 @@ bool covers_time(const ArchivedPair& pair, WallTime time) {
           return interval.first_commit.time <= time && time <= interval.last_commit.time;
         });
   });
+}
+
+// Returns the time of the restore point `name` in `peers`, if they have exactly one.
+std::optional<WallTime> find_time_of_peers(const std::string& name,
+                                           std::span<const ArchivedPair> peers) {
+  std::set<WallTime> times;
+  for (const ArchivedPair& peer : peers) times.merge(list_named_times(peer, name));
+  return times.size() == 1 ? std::optional(*times.begin()) : std::nullopt;
 }
 
 // Returns nothing unless `name` is a restore point of a distributed database.
@@ -319,6 +328,16 @@ void check_target_meaning(const ArchivedPair& pair, const RestoreTarget& target)
       "{0}/{1} is ambiguous; pass {1} if it is a position that holdfast has printed, or {2} if it "
       "is a pg_lsn",
       to_integer(position.epoch), to_integer(position.lsn), to_integer(*target.lsn)));
+}
+
+RestoreTarget resolve_database_target(const ArchivedPair& pair, RestoreTarget target,
+                                      std::span<const ArchivedPair> peers) {
+  if (!target.name || !list_named_times(pair, *target.name).empty()) return target;
+  if (const std::optional<WallTime> time = find_time_of_peers(*target.name, peers)) {
+    target.time = std::min(*time, target.time.value_or(*time));
+    target.name.reset();
+  }
+  return target;
 }
 
 RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target,

@@ -56,10 +56,16 @@ struct RestoreTarget {
 // its archive excludes the other meaning.
 void check_target_meaning(const ArchivedPair& pair, const RestoreTarget& target);
 
+// For `peers` that are known to form one distributed database with `pair`. A pair that has left it
+// lacks its later restore points, so this replaces the name of such a point by its time.
+RestoreTarget resolve_database_target(const ArchivedPair& pair, RestoreTarget target,
+                                      std::span<const ArchivedPair> peers);
+
 struct RestorePlan {
   Timeline timeline;
   Lsn base_lsn;
   CommitPoint last_commit;
+  WallTime time;  // The target, if that has selected `last_commit`, or else the time of that.
 };
 
 // Throws std::runtime_error, with the candidates, unless `target` is in a restorable interval of

@@ -78,8 +78,12 @@ void ClusterRestore::stage_data(const ClusterLayout& layout) const {
         flags_.archive_sources, pair_names);
     std::vector<archive::ArchivedPair> sources;
     std::ranges::copy(sources_by_pair | std::views::values, std::back_inserter(sources));
-    for (const auto& [pair_name, source] : sources_by_pair)
-      restore_from_archive(source, flags_.restore_target, sources, staging_directory_ / pair_name);
+    for (const auto& [pair_name, source] : sources_by_pair) {
+      const archive::RestoreTarget target =
+          is_database ? archive::resolve_database_target(source, flags_.restore_target, sources)
+                      : flags_.restore_target;
+      restore_from_archive(source, target, sources, staging_directory_ / pair_name);
+    }
   }
   write_private_file(staging_directory_ / kRequestFileName, format_request());
   if (is_database) write_private_file(staging_directory_ / kDatabaseFileName, flags_.database_name);

@@ -96,7 +96,8 @@ class ShardAdministrator {
   }
 
   void drain_pair() {
-    if (const std::optional<PairIndex> pair = find_departed_pair()) return finish_removal(*pair);
+    if (const std::vector<PairIndex> pairs = find_departed_pair(); !pairs.empty())
+      return finish_removal(pairs);
     const PairIndex pair = find_named_pair();
     const ShardMap map = fetch_map();
     if (map.list_active_pairs() == std::vector{pair})
@@ -115,25 +116,26 @@ class ShardAdministrator {
       return fmt::print("{} has no shards, but stays as the first pair\n", options_.pair_name);
     run_query(fmt::format("SET {} = {}; SELECT holdfast_remove_pair({})", sql::kComparisonSetting,
                           is_absent ? "off" : "on", to_integer(pair) + 1));
-    finish_removal(pair);
+    finish_removal({pair});
   }
 
  private:
   // The directory keeps the pair from being deleted for as long as a branch may ask it.
-  void finish_removal(PairIndex pair) {
-    wait_for_branches_of(pair);
+  void finish_removal(const std::vector<PairIndex>& pairs) {
+    for (const PairIndex pair : pairs) wait_for_branches_of(pair);
     publish_pairs(get_entry().pair_ids);
     std::this_thread::sleep_for(2 * DatabaseClient::kMaintenanceInterval);
     fmt::print("{} has left the database, and can be deleted\n", options_.pair_name);
   }
 
-  // Returns the index that the named pair had, if the directory already lists it as removed.
-  std::optional<PairIndex> find_departed_pair() {
+  // Returns the index that the named pair had, if the directory already lists it as removed. For a
+  // pair that is down, as after holdfast_abandon_pair(), it returns those of all removed pairs.
+  std::vector<PairIndex> find_departed_pair() {
     const auto& pairs = fleet_.get_directory().pairs;
     const auto entry = std::ranges::find_if(
         pairs, [&](const auto& pair) { return pair.second.name == options_.pair_name; });
     const std::vector<PairId>& ids = get_entry().pair_ids;
-    if (entry == pairs.end() || std::ranges::count(ids, entry->first) > 0) return std::nullopt;
+    if (entry == pairs.end() || std::ranges::count(ids, entry->first) > 0) return {};
     AdminSession session(admin_options_, fleet_.get_directory(), entry->first);
     try {
       log_in(session);
@@ -141,11 +143,21 @@ class ShardAdministrator {
       const auto pair = static_cast<PairIndex>(index);
       if (index < ids.size() && ids[index] == PairId{} &&
           fetch_shard_map(session).has_state(pair, PairState::kRemoved))
-        return pair;
+        return {pair};
     } catch (const AdminSqlError& error) {
+      if (error.sqlstate == sqlstate::kCannotConnectNow.code) return list_removed_pairs();
       if (error.sqlstate != sqlstate::kObjectNotInPrerequisiteState.code) throw;
     }
-    return std::nullopt;
+    return {};
+  }
+
+  [[nodiscard]] std::vector<PairIndex> list_removed_pairs() const {
+    const std::vector<PairId>& ids = get_entry().pair_ids;
+    std::vector<PairIndex> pairs;
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      if (ids[index] == PairId{}) pairs.push_back(static_cast<PairIndex>(index));
+    }
+    return pairs;
   }
 
   [[nodiscard]] const DirectoryDatabase& get_entry() const {

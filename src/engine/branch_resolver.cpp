@@ -139,7 +139,21 @@ std::map<PairIndex, std::string> BranchResolver::ask_coordinators(
     if (auto answer = entry ? decode_value<std::string>(entry.mapped()) : ""; !answer.empty())
       answers.try_emplace(coordinator, std::move(answer));
   }
+  if (answers.size() < queries.size()) add_absent_coordinators(queries, answers);
   return answers;
+}
+
+// A pair that was removed in the ordinary way keeps its decisions until its branches have ended.
+void BranchResolver::add_absent_coordinators(const std::map<PairIndex, BranchWork>& queries,
+                                             std::map<PairIndex, std::string>& answers) {
+  Interrupts interrupts(transactions_.scheduler);
+  DataAccess access(transactions_, SessionId{}, interrupts);
+  for (const PairIndex pair : sql::read_map_history(access).absent_pairs) {
+    if (!queries.contains(pair)) continue;
+    const std::vector statuses(std::get<OutcomeQuery>(queries.at(pair)).references.size(),
+                               TransactionStatus::kUnknown);
+    answers.try_emplace(pair, encode_value(std::pair(statuses, WallTime{})));
+  }
 }
 
 // The coordinator has lost its decision, and with it its own writes. So the transaction is whole

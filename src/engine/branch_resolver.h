@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "engine/bound_announcer.h"
 #include "engine/ledger_compactor.h"
 #include "engine/pair_verifier.h"
 #include "engine/peer_sessions.h"
@@ -26,6 +27,9 @@ class BranchResolver {
   // Returns the answers by coordinator. One that was silent the last time is also asked through a
   // third pair.
   std::map<PairIndex, std::string> ask_coordinators(const std::map<PairIndex, BranchWork>& queries);
+  // Answers kUnknown for each silent coordinator that has been abandoned.
+  void add_absent_coordinators(const std::map<PairIndex, BranchWork>& queries,
+                               std::map<PairIndex, std::string>& answers);
   // Replaces the kUnknown of each branch whose outcome the other participants prove.
   void ask_participants(const std::vector<CommitReference>& references,
                         std::vector<TransactionStatus>& statuses);
@@ -46,6 +50,7 @@ class BranchResolver {
   Task erasure_task_;
   LedgerCompactor compactor_;
   PairVerifier verifier_;  // For the commits of which a forced promotion has lost this pair's part.
+  BoundAnnouncer announcer_{transactions_, options_, membership_};
 };
 
 }  // namespace holdfast

@@ -35,6 +35,26 @@ std::optional<std::string> find_table_name(const LedgerKey& key,
   return entry->second;
 }
 
+// A rewrite keeps a table's rows, but not the checksums of its tree. So nothing shows which
+// transactions have written a table whose rewrite only one pair has.
+std::set<std::string> list_rewritten_tables(const LedgerAnswer& own_answer,
+                                            const LedgerAnswer& other_answer) {
+  std::set<std::string> names;
+  for (const auto& [table_id, tree_id] : own_answer.table_tree_ids) {
+    const auto other = other_answer.table_tree_ids.find(table_id);
+    if (other != other_answer.table_tree_ids.end() && other->second != tree_id)
+      names.insert(own_answer.table_names.at(tree_id));
+  }
+  return names;
+}
+
+bool has_later_moves_in_both_directions(const sql::MapHistory& history, PairIndex pair,
+                                        std::uint64_t map_version) {
+  const auto entry = history.moves_by_pair.find(pair);
+  return entry != history.moves_by_pair.end() && entry->second.gain_version > map_version &&
+         entry->second.loss_version > map_version;
+}
+
 }  // namespace
 
 LedgerDifferences compare_ledgers(PairIndex own_pair, const std::set<PairIndex>& unverified_pairs,
@@ -59,6 +79,14 @@ LedgerDifferences compare_ledgers(PairIndex own_pair, const std::set<PairIndex>&
     }
   }
   if (!has_lost_rows) differences.table_names.clear();
+  const LedgerAnswer& own_answer = answers.at(own_pair);
+  for (const auto& [pair, answer] : answers) {
+    differences.table_names.merge(list_rewritten_tables(own_answer, answer));
+    differences.may_have_returned_shards |=
+        has_later_moves_in_both_directions(answer.map_history, own_pair, own_answer.map_version);
+  }
+  for (const auto& [tree_id, name] : own_answer.table_names)
+    differences.own_table_names.insert(name);
   return differences;
 }
 

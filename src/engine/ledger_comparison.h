@@ -19,6 +19,10 @@ struct LedgerDifferences {
   std::set<std::string> table_names;
   // They make the own pair's links equal.
   std::vector<LedgerCorrection> corrections;
+  // The own pair has lost moves in both directions, so a shard may have left it and returned. It
+  // then has outdated rows of that shard, although the maps agree on its owner.
+  bool may_have_returned_shards = false;
+  std::set<std::string> own_table_names;  // Of all its distributed tables.
 };
 
 // `answers` has each active pair's, with the same links. Only `unverified_pairs` may have lost

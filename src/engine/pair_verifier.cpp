@@ -23,6 +23,8 @@ constexpr int kComparisonTimeDivisor = 10;
 constexpr std::size_t kMaxListedObjectCount = 20;
 // The loss of a pair that has lost the removal of another. Part of the data format.
 constexpr const char* kRemovalLossName = "removed pair";
+// Likewise for one that has lost the move of a shard from it and back.
+constexpr const char* kReturnLossName = "returned shards";
 
 std::vector<std::string> list_different_objects(const sql::ObjectHashes& own_hashes,
                                                 const sql::ObjectHashes& source_hashes) {
@@ -104,23 +106,53 @@ void add_losses(DifferenceReport& report, const LedgerDifferences& differences, 
   report.detail = report.detail.empty() ? detail : fmt::format("{} {}", detail, report.detail);
   const std::string hint = fmt::format(
       "Restore all pairs to one time. Or, as an administrator, SET {} = off, complete or undo the "
-      "partly committed transactions{}, and SELECT holdfast_accept_lost_rows().",
-      sql::kComparisonSetting, is_restored ? ", advance each sequence with setval" : "");
+      "partly committed transactions, and SELECT holdfast_accept_lost_rows().",
+      sql::kComparisonSetting);
   report.hint = report.hint.empty() ? hint : fmt::format("{} {}", hint, report.hint);
+}
+
+// The ledgers are equal if no commit across pairs lies between the times.
+void add_other_restore_times(LedgerDifferences& differences, PairIndex own_pair,
+                             const std::map<PairIndex, LedgerAnswer>& answers) {
+  const std::optional<std::int64_t> own_time = answers.at(own_pair).restore_time;
+  for (const auto& [pair, answer] : answers) {
+    if (own_time && answer.restore_time && answer.restore_time != own_time)
+      differences.pairs.insert({own_pair, pair});
+  }
 }
 
 // The ledger of a removed pair cannot be compared.
 void add_removal_loss(DifferenceReport& report) {
   report.loss_names.emplace_back(kRemovalLossName);
   report.detail += fmt::format(
-      "{}It has lost the removal of a pair. Its transactions with that pair may be partly "
-      "committed "
-      "in any distributed table.",
+      "{}It has lost the removal of a pair, or could not be compared with that pair before. Its "
+      "transactions with that pair may be partly committed in any distributed table.",
       report.detail.empty() ? "" : " ");
   report.hint += fmt::format(
       "{}For the transactions with the removed pair, SET {} = off, complete or undo them, and "
       "SELECT holdfast_accept_lost_rows().",
       report.hint.empty() ? "" : " ", sql::kComparisonSetting);
+}
+
+void add_return_loss(DifferenceReport& report) {
+  report.loss_names.emplace_back(kReturnLossName);
+  report.detail += fmt::format(
+      "{}It has lost moves of shards both from it and to it. A shard that has returned lacks its "
+      "changes on another pair, so transactions may be partly committed in any distributed table.",
+      report.detail.empty() ? "" : " ");
+  report.hint += fmt::format(
+      "{}For the returned shards, SET {} = off, complete or undo their transactions, and SELECT "
+      "holdfast_accept_lost_rows().",
+      report.hint.empty() ? "" : " ", sql::kComparisonSetting);
+}
+
+// After a repair of the shard map, or a repeated rewrite of a table, only the stored report shows
+// these losses.
+void add_reported_losses(LedgerDifferences& differences, DataAccess& access) {
+  differences.may_have_returned_shards |= sql::is_loss_reported(kReturnLossName, access);
+  for (const std::string& name : differences.own_table_names) {
+    if (sql::is_loss_reported(name, access)) differences.table_names.insert(name);
+  }
 }
 
 }  // namespace
@@ -191,7 +223,7 @@ std::optional<PairVerifier::PeerStates> PairVerifier::query_peers() {
 void PairVerifier::compare_pairs(const PeerStates& peers) {
   const PairIndex own_pair = membership_.member.own_pair;
   const bool has_skipped_values = is_restored() || skip_lost_values(peers);
-  const std::optional<LedgerDifferences> commits = compare_commits(peers);
+  std::optional<LedgerDifferences> commits = compare_commits(peers);
   // A pair that has lost the addition of another knows that one only after its map is repaired.
   if (!commits && (is_restored() || peers.silent_pairs.empty())) return;
   std::optional<DifferenceReport> report =
@@ -202,11 +234,18 @@ void PairVerifier::compare_pairs(const PeerStates& peers) {
   DataAccess access(transactions_, SessionId{}, interrupts);
   // After a repair of the shard map, only the stored report shows this loss.
   const bool has_removal_loss = !std::exchange(report->loss_names, {}).empty() ||
-                                sql::is_loss_reported(kRemovalLossName, access);
+                                sql::is_loss_reported(kRemovalLossName, access) ||
+                                sql::has_uncompared_removal(access);
+  if (commits) add_reported_losses(*commits, access);
   if (commits && !sql::are_losses_accepted(list_losses(*commits, is_restored()), access))
     add_losses(*report, *commits, is_restored());
+  // Without the commits, the stored losses must outlast this report.
+  if (!commits) report->loss_names = sql::list_reported_losses(access);
   if (has_removal_loss && !sql::are_losses_accepted({kRemovalLossName}, access))
     add_removal_loss(*report);
+  if (commits && commits->may_have_returned_shards &&
+      !sql::are_losses_accepted({kReturnLossName}, access))
+    add_return_loss(*report);
   if (!report->detail.empty()) return report_differences(*report);
   if (!commits || !has_skipped_values) return;
   if (!commits->corrections.empty() &&
@@ -271,7 +310,22 @@ std::optional<LedgerDifferences> PairVerifier::compare_commits(const PeerStates&
   collect_answers(peer_queries);
   collect_answers({{own_pair, query}});
   if (!is_final) return std::nullopt;
-  return compare_ledgers(own_pair, unverified_pairs, answers);
+  LedgerDifferences differences = compare_ledgers(own_pair, unverified_pairs, answers);
+  if (is_restored()) add_other_restore_times(differences, own_pair, answers);
+  if (!is_restored() || !differences.pairs.empty()) skip_to_bounds(answers);
+  return differences;
+}
+
+void PairVerifier::skip_to_bounds(const std::map<PairIndex, LedgerAnswer>& answers) {
+  Interrupts interrupts(transactions_.scheduler);
+  DataAccess access(transactions_, SessionId{}, interrupts);
+  std::vector<PairSlot> shares;
+  for (const auto& [pair, answer] : answers) {
+    sql::skip_to_sequence_bounds(answer.sequence_bounds, access);
+    if (answer.sequence_share) shares.push_back(*answer.sequence_share);
+  }
+  if (const std::optional<PairSlot>& share = answers.at(membership_.member.own_pair).sequence_share)
+    sql::exclude_other_shares(*share, std::move(shares), access);
 }
 
 std::optional<DifferenceReport> PairVerifier::compare_shared_state(const PeerStates& peers) {

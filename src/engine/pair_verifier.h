@@ -39,8 +39,11 @@ class PairVerifier {
   // promotion. Returns whether that is done, or no pair can be a donor.
   bool skip_lost_values(const PeerStates& peers);
   // Returns nothing unless every pair has answered, and no commit in progress can change the
-  // result.
+  // result. A pair that may have lost positions in sequences then calls skip_to_bounds().
   std::optional<LedgerDifferences> compare_commits(const PeerStates& peers);
+  // Advances each sequence beyond all values that any pair has returned, and gives up those that
+  // another pair will return.
+  void skip_to_bounds(const std::map<PairIndex, LedgerAnswer>& answers);
   // Returns nothing if the result is not known yet, and an empty report if the pairs are equal.
   std::optional<DifferenceReport> compare_shared_state(const PeerStates& peers);
   void report_differences(const DifferenceReport& report);

@@ -5,6 +5,9 @@
 #include "common/encoding.h"
 #include "replication/checkpoint_scheduler.h"
 #include "storage/checkpoint_copy.h"
+#include "stream/record_writer.h"
+#include "txn/data_records.h"
+#include "txn/distribution_counters.h"
 
 namespace holdfast {
 namespace {
@@ -12,6 +15,15 @@ namespace {
 // The store is opened only to replace its metadata.
 constexpr std::size_t kBufferPoolSize = std::size_t{16} << 20;
 constexpr std::size_t kMaxUnwrittenWalSize = std::size_t{16} << 20;
+
+// The pairs of a distributed database compare their times when they join it again.
+void append_restore_time(WriteAheadLog& wal, WallTime time) {
+  const std::string body =
+      encode_value(DataRecord(CounterRecord{kRestoreTimeCounter, time.time_since_epoch().count()}));
+  const Position end = wal.get_end_position();
+  wal.append_entry({{.epoch = end.epoch, .lsn = get_successor(end.lsn)},
+                    encode_value(Record{RecordClass::kData, body})});
+}
 
 }  // namespace
 
@@ -48,9 +60,10 @@ BackupSummary restore_backup(BackupReader& reader, Scheduler& scheduler, Disk& d
     if (entry.position.lsn > wal.get_end_position().lsn) wal.append_entry(entry);
     if (wal.get_unwritten_size() > kMaxUnwrittenWalSize) wal.sync_entries();
   }
+  const auto trailer = std::get<BackupTrailer>(record);
+  append_restore_time(wal, trailer.time);
   wal.sync_entries();
 
-  const auto trailer = std::get<BackupTrailer>(record);
   metadata.data_id = data_id;
   metadata.restore_point = RestorePoint{wal.get_end_position(), trailer.published_lsn};
   store.begin_checkpoint();

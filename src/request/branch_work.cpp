@@ -7,6 +7,7 @@
 #include "request/transaction_block.h"
 #include "sql/distribution/pair_fence.h"
 #include "txn/two_phase_commit.h"
+#include "txn/vote_pause.h"
 
 namespace holdfast {
 namespace {
@@ -73,6 +74,7 @@ class WorkVisitor {
                                           environment_.scheduler.get_loop().get_wall_time(),
                                           encode_value(*work.reference)};
     const std::optional<LedgerEntry> entry = call_write_thread([&](TransactionManager& manager) {
+      end_vote_pause(manager, session_.id);
       start_prepare(manager, session_.id, description);
       return store_participant_entry(manager, session_, *work.reference, work.ledger_plan);
     });

@@ -10,6 +10,7 @@
 #include "sql/distribution/pair_fence.h"
 #include "sql/distribution/sequence_shares.h"
 #include "sql/distribution/shard_map_store.h"
+#include "txn/distribution_counters.h"
 
 namespace holdfast {
 namespace {
@@ -38,9 +39,17 @@ LedgerAnswer run_work(const LedgerQuery& query, DataAccess& access,
       });
   answer.ledger = read_ledger(access, ReadMode::kSnapshot, is_selected);
   for (const sql::TablePtr& table : sql::CatalogReader(access, ReadMode::kSnapshot).list_tables()) {
-    if (table->shard_column != 0 && table->tree_id >= kFirstUserTree)
-      answer.table_names[table->tree_id] = fmt::format("{}.{}", table->schema, table->name);
+    if (table->shard_column == 0 || table->tree_id < kFirstUserTree) continue;
+    answer.table_names[table->tree_id] = fmt::format("{}.{}", table->schema, table->name);
+    answer.table_tree_ids[table->id] = table->tree_id;
   }
+  const ShardMap map = *sql::ShardMapReader(member).read_map(access, ReadMode::kLatest);
+  answer.map_version = map.version;
+  if (map.has_state(member.own_pair, PairState::kActive))
+    answer.sequence_share = sql::get_sequence_share(map.pairs[to_integer(member.own_pair)], access);
+  answer.map_history = sql::read_map_history(access);
+  answer.restore_time = manager.versions.get_counter(kRestoreTimeCounter);
+  answer.sequence_bounds = sql::list_sequence_bounds(access);
   return answer;
 }
 
@@ -74,6 +83,11 @@ sql::SequenceDonation run_work(const ShareRequest& /*request*/, DataAccess& acce
                     "only a verified and active pair can give up sequence values");
   }
   return sql::donate_sequence_share(map.pairs[to_integer(member.own_pair)], access);
+}
+
+bool run_work(const BoundAnnouncement& announcement, DataAccess& access,
+              const sql::DatabaseMember& /*member*/) {
+  return sql::store_sequence_bounds(announcement.bounds, access);
 }
 
 std::monostate run_work(const LedgerCompaction& compaction, DataAccess& access,
@@ -128,6 +142,7 @@ std::optional<LedgerEntry> store_participant_entry(TransactionManager& manager,
 
 bool needs_transaction(const LedgerWork& work) {
   return std::holds_alternative<ShareRequest>(work) ||
+         std::holds_alternative<BoundAnnouncement>(work) ||
          std::holds_alternative<LedgerCompaction>(work) ||
          std::holds_alternative<LedgerAdoption>(work);
 }

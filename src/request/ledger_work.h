@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "session/session.h"
+#include "sql/catalog/sequence_bounds.h"
+#include "sql/distribution/map_changes.h"
 #include "txn/commit_ledger.h"
 
 namespace holdfast {
@@ -41,6 +43,12 @@ struct LedgerAnswer {
   TransactionId oldest_open_id{};
   TransactionId next_id{};
   std::map<TreeId, std::string> table_names;  // Of the distributed tables.
+  std::optional<std::int64_t> restore_time;   // See kRestoreTimeCounter.
+  sql::SequenceBounds sequence_bounds;
+  std::optional<PairSlot> sequence_share;          // Absent if its map lacks the pair.
+  std::map<sql::ObjectId, TreeId> table_tree_ids;  // Of the distributed tables.
+  std::uint64_t map_version = 0;
+  sql::MapHistory map_history;
 };
 
 // To a participant. The answer has a bool for each reference: whether it has a committed entry.
@@ -57,6 +65,11 @@ struct CompletionQuery {
 // The answer is a sql::SequenceDonation.
 struct ShareRequest {};
 
+// The answer is the result of sql::store_sequence_bounds().
+struct BoundAnnouncement {
+  sql::SequenceBounds bounds;
+};
+
 // A pair sends the last two to itself.
 
 struct LedgerCompaction {
@@ -68,7 +81,7 @@ struct LedgerAdoption {
 };
 
 using LedgerWork = std::variant<LedgerQuery, EntryQuery, CompletionQuery, ShareRequest,
-                                LedgerCompaction, LedgerAdoption>;
+                                BoundAnnouncement, LedgerCompaction, LedgerAdoption>;
 
 // Returns whether `work` needs a transaction, which must commit before the answer counts.
 bool needs_transaction(const LedgerWork& work);

@@ -13,6 +13,7 @@
 #include "distributed/wait_graph.h"
 #include "protocol/postgres_messages.h"
 #include "session/effect_log.h"
+#include "sql/catalog/staged_index_build.h"
 
 namespace holdfast {
 
@@ -96,6 +97,7 @@ struct RoutingState {
   std::uint64_t map_version = 0;       // The latest that has routed that step or its rows.
   std::string continuation;            // See DistributionContext::set_continuation().
   std::optional<PairIndex> copy_pair;  // The running COPY TO continues there after its rows here.
+  std::optional<sql::StagedIndexBuild> index_build;
   SnapshotStage snapshot_stage{};
   std::uint8_t failed_snapshot_count = 0;
   WallTime timestamp_floor;  // The commit gets a later timestamp.

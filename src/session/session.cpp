@@ -34,6 +34,8 @@ void Session::restore_primary_state(WorkerLink& link) {
     snapshot_pin = link.pin_snapshot(*transaction->snapshot_sequence);
   if (const auto sequence = sql::find_copy_snapshot(*copy_loader_state))
     copy_snapshot_pin = link.pin_snapshot(*sequence);
+  if (routing->index_build)
+    index_build_pin = link.pin_snapshot(routing->index_build->indexed_sequence);
   for (const auto& [name, portal] : portals.get_slots()) {
     if (!portal.value.is_held ||
         portal.value.savepoint_serial > transaction->first_savepoint_serial) {
@@ -103,6 +105,10 @@ void Session::forget_transaction() {
   snapshot_reads.erase_from(0);
   transaction.reset();
   snapshot_pin.reset();
+  if (index_build_pin) {
+    routing.edit().index_build.reset();
+    index_build_pin.reset();
+  }
   transaction_portals.clear();
 }
 
@@ -128,6 +134,7 @@ void Session::drop_primary_state() {
   reply_snapshot_pin.reset();
   exported_snapshot_pin.reset();
   copy_snapshot_pin.reset();
+  index_build_pin.reset();
   sender.reset();
   handle.reset();
   distribution.reset();

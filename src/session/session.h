@@ -153,6 +153,7 @@ struct Session : SessionState {
   std::shared_ptr<logical::Sender> sender;
   std::optional<Snapshot> exported_snapshot_pin;
   std::optional<Snapshot> copy_snapshot_pin;  // See sql::find_copy_snapshot().
+  std::optional<Snapshot> index_build_pin;    // See RoutingState::index_build.
   // The portals that the transaction has opened, each with the pin of its snapshot.
   std::map<std::string, std::optional<Snapshot>, std::less<>> transaction_portals;
 

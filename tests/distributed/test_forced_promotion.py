@@ -115,15 +115,32 @@ def test_lost_default_privileges_can_be_repeated(create_database, pair_index):
     repair_database(database, statement)
 
 
-@pytest.mark.xfail(raises=errors.InternalError_, reason="only one pair needs a new label")
-def test_lost_enum_label_can_be_added_again(create_database):
+@pytest.mark.parametrize("pair_index", [0, 1])
+def test_lost_enum_label_can_be_added_again(create_database, pair_index):
     database = create_database(2)
-    statement = "ALTER TYPE fare_class ADD VALUE IF NOT EXISTS 'first'"
+    statements = [
+        "ALTER TYPE fare_class ADD VALUE IF NOT EXISTS 'first' BEFORE 'second'",
+        "ALTER TYPE fare_class ADD VALUE IF NOT EXISTS 'third'",
+    ]
     with database.open_connection() as connection:
-        connection.execute("CREATE TYPE fare_class AS ENUM ('second')")
-    with lose_commits(database, 1) as connection:
-        connection.execute(statement)
-    repair_database(database, statement)
+        connection.execute(
+            """CREATE TYPE fare_class AS ENUM ('second');
+            ALTER TABLE seats ADD fare_class fare_class DEFAULT 'second'"""
+        )
+    kept_key = database.keys[1 - pair_index]
+    with lose_commits(database, pair_index) as connection:
+        for statement in statements:
+            connection.execute(statement)
+        connection.execute(f"UPDATE seats SET fare_class = 'first' WHERE service_id = {kept_key}")
+    if pair_index == 0:
+        with pytest.raises(errors.ObjectNotInPrerequisiteState, match="another position"):
+            repair_database(database, "ALTER TYPE fare_class ADD VALUE IF NOT EXISTS 'first'")
+    repair_database(database, *statements)
+    with database.open_connection() as connection:
+        connection.execute("UPDATE seats SET fare_class = 'third' WHERE seat = 1")
+        statement = "SELECT fare_class::text, count(*) FROM seats GROUP BY seats.fare_class"
+        rows = connection.execute(f"{statement} ORDER BY seats.fare_class").fetchall()
+        assert rows == [("first", 4), ("second", 236), ("third", 60)]
 
 
 def test_pair_that_has_lost_its_addition_can_be_drained(create_cluster):

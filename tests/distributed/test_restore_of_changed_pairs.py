@@ -6,7 +6,7 @@ import tomllib
 
 import pytest
 from archive_tools import Archive
-from distributed_database import SCHEMA, SEAT_COUNT, fetch_owners, make_cluster_options
+from distributed_database import SCHEMA, SEAT_COUNT, fetch_owners, make_cluster_options, sell_seat
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, run_holdfast, wait_until
 from postgres_tools import query_value
 from psycopg import errors
@@ -111,7 +111,10 @@ def test_added_pair_shares_the_archive(growing_cluster, tmp_path):
         check_seats(restored)
 
 
-def test_restore_may_include_a_pair_that_left_before_an_addition(growing_cluster, tmp_path):
+@pytest.mark.parametrize("has_name", [False, True])
+def test_restore_may_include_a_pair_that_left_before_an_addition(
+    growing_cluster, tmp_path, has_name
+):
     cluster, archive = growing_cluster, Archive(tmp_path / "archive")
     for name in "pair1", "pair2":
         archive.enable_for(cluster, f"--pair={name}")
@@ -121,10 +124,12 @@ def test_restore_may_include_a_pair_that_left_before_an_addition(growing_cluster
     change_database(cluster, "add-pair", "--pair=pair3")
     statement = "SELECT holdfast_create_restore_time()"
     target_time = query_value(cluster.open_connection(dbname="rail"), statement)
+    cluster.open_connection(dbname="rail").execute("SELECT pg_create_restore_point('drained')")
+    target = "--target-name=drained" if has_name else f"--target-time={target_time.isoformat()}"
     for number in 1, 2, 3:
         archive.wait_until_current(f"--source=pair{number}")
     cluster.stop_processes()
-    arguments = ["--database=rail", f"--target-time={target_time.isoformat()}"]
+    arguments = ["--database=rail", target]
     with archive.run_restored_cluster(arguments=arguments, pairs=3) as restored:
         check_seats(restored)
 
@@ -221,3 +226,23 @@ def test_pairs_of_different_backups_are_refused(
         lambda: run_holdfast("database", "create", "rail", *options, *create[1:]).returncode == 0
     )
     check_seats(fleet)
+
+
+def test_pairs_of_different_times_are_refused_without_a_commit_across_pairs(
+    create_database, create_cluster, tmp_path
+):
+    """The second pair has a value of the first pair's sequence, which the first backup lacks."""
+    database = create_database(2, spares=0)
+    first_key, second_key = database.keys
+    draw = f"SELECT nextval('numbers') FROM seats WHERE service_id = {first_key} AND seat = 1"
+    connection = database.open_connection()
+    connection.execute("CREATE SEQUENCE numbers")
+    first_paths = back_up_database(database.cluster, tmp_path / "first")
+    number = query_value(connection, draw)
+    sell_seat(connection, second_key, str(number))
+    second_paths = back_up_database(database.cluster, tmp_path / "second")
+    database.cluster.stop_processes()
+    paths = [first_paths[0], second_paths[1]]
+    fleet = create_cluster(pairs=2, spares=0, buffer_pool="64MB", backups=paths)
+    create = ["create", "--restored", "--pairs", "pair1", "pair2"]
+    change_database(fleet, *create, expected_error="were restored to different times.")

@@ -175,7 +175,6 @@ def test_donor_without_a_standby_halves_its_share_once(create_database):
     assert len(set(values)) == len(values)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no pair knows the position in the lost share")
 def test_last_value_is_beyond_the_values_of_a_promoted_pair(create_database):
     database = create_database(2)
     with database.open_connection() as connection:
@@ -187,7 +186,6 @@ def test_last_value_is_beyond_the_values_of_a_promoted_pair(create_database):
         assert query_value(connection, "SELECT last_value FROM numbers") >= value
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no pair can be a donor")
 def test_promotion_of_all_pairs_repeats_no_sequence_value(create_database):
     database = create_database(2)
     with database.open_connection() as connection:
@@ -198,7 +196,6 @@ def test_promotion_of_all_pairs_repeats_no_sequence_value(create_database):
         assert set(draw_values(connection, database.keys)).isdisjoint(values)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the pairs continue from their last known value")
 def test_new_increment_after_a_promotion_repeats_no_sequence_value(create_database):
     database = create_database(2)
     with database.open_connection() as connection:

@@ -12,20 +12,21 @@ from recovery_tools import wait_for_promotion
 SEAT_QUERY = "SELECT count(*) FROM seats"
 
 
-@contextmanager
-def lose_pair_commits(cluster, *pair_indexes, fault=None):
-    """After the block, each of the pairs loses both members, and with them the block's commits.
+def stop_spare(cluster, pair_index):
+    """Kill the pair's spare once it has all commits so far."""
+    spare = cluster.find_node("spare", pair_index)
+    end_lsn = cluster.find_node("primary", pair_index).fetch_status()["stream"]["end_lsn"]
+    wait_until(lambda: spare.fetch_status()["stream"]["durable_lsn"] >= end_lsn)
+    kill_nodes(cluster, [spare])
+
+
+def promote_spares(cluster, *pair_indexes, fault=None):
+    """Destroy both members of each pair, and promote its stopped spare.
 
     `fault` is a context manager that is active during the promotions.
     """
-    members = []
-    for pair_index in pair_indexes:
-        spare = cluster.find_node("spare", pair_index)
-        members += [cluster.find_node(role, pair_index) for role in ("standby", "primary")]
-        end_lsn = members[-1].fetch_status()["stream"]["end_lsn"]
-        wait_until(lambda: spare.fetch_status()["stream"]["durable_lsn"] >= end_lsn)
-        kill_nodes(cluster, [spare])
-    yield
+    roles = ("standby", "primary")
+    members = [cluster.find_node(role, index) for index in pair_indexes for role in roles]
     kill_nodes(cluster, members)
     for node in members:
         shutil.rmtree(node.data_directory)
@@ -37,6 +38,15 @@ def lose_pair_commits(cluster, *pair_indexes, fault=None):
                 assert "part of distributed database rail" in result.stdout
                 assert "lost its rows of a transaction across pairs" in result.stdout
         assert command.wait(60) == 0
+
+
+@contextmanager
+def lose_pair_commits(cluster, *pair_indexes, fault=None):
+    """After the block, each of the pairs loses both members, and with them the block's commits."""
+    for pair_index in pair_indexes:
+        stop_spare(cluster, pair_index)
+    yield
+    promote_spares(cluster, *pair_indexes, fault=fault)
 
 
 @contextmanager

@@ -84,6 +84,9 @@ class ObjectDropper {
     editor_.remove_definition(id);
     editor_.get_access().get_writer().drop_id(sequence.counter_id);
     editor_.get_access().get_writer().drop_id(sequence.pending_counter_id);
+    // See catalog/sequence_bounds.h.
+    if (editor_.get_context().distribution != nullptr)
+      editor_.get_access().get_writer().drop_id(id);
   }
 
   void drop_index(TableDefinition& table, ObjectId index_id) {

@@ -7,6 +7,8 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/enum_renaming.h"
 #include "sql/ddl/role_ddl.h"
+#include "sql/distribution/distribution_context.h"
+#include "sql/distribution/pair_fence.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_errors.h"
 
@@ -98,6 +100,39 @@ void insert_label(CatalogEditor& editor, EnumDefinition& definition,
   labels.insert(position, {editor.get_access().get_writer().allocate_id(), std::move(value)});
 }
 
+std::vector<EnumLabel>::const_iterator find_label_position(const EnumDefinition& definition,
+                                                           const ast::AddEnumLabel& statement) {
+  if (!statement.neighbor) return definition.labels.end();
+  const auto neighbor = find_enum_label(definition, *statement.neighbor);
+  if (neighbor == definition.labels.end()) {
+    throw_sql_error(sqlstate::kInvalidParameterValue,
+                    quote_input(*statement.neighbor) + " is not an existing enum label");
+  }
+  return statement.is_after ? neighbor + 1 : neighbor;
+}
+
+// Makes this pair's label `name` equal to `label`, which is the first pair's.
+void adopt_label(CatalogEditor& editor, EnumDefinition& definition, const std::string& name,
+                 EnumLabel label) {
+  std::vector<EnumLabel>& labels = definition.labels;
+  if (const auto own_label = find_enum_label(definition, name); own_label != labels.end()) {
+    // Rows store the value.
+    if (own_label->value != label.value) {
+      throw SqlException(
+          {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+           .message =
+               fmt::format("enum label \"{}\" has another position on pair {}", name,
+                           to_integer(editor.get_context().distribution->get_own_pair()) + 1),
+           .hint = "Repeat the lost ADD VALUE statements in their original order, each with its "
+                   "BEFORE or AFTER."});
+    }
+    labels.erase(own_label);
+  }
+  const auto position = std::ranges::lower_bound(labels, label.value, {}, &EnumLabel::value);
+  labels.insert(position, std::move(label));
+  store_enum(editor, definition);
+}
+
 }  // namespace
 
 void create_enum(CatalogEditor& editor, const ast::CreateEnum& statement) {
@@ -115,23 +150,27 @@ void create_enum(CatalogEditor& editor, const ast::CreateEnum& statement) {
 
 void add_enum_label(CatalogEditor& editor, const ast::AddEnumLabel& statement) {
   EnumDefinition definition = lock_altered_enum(editor, statement.name);
-  const auto end = definition.labels.cend();
-  if (statement.if_not_exists && find_enum_label(definition, statement.label) != end) {
+  DistributionContext* distribution = editor.get_context().distribution;
+  // After a forced promotion, only some pairs may have the label.
+  const bool is_repair = statement.if_not_exists && distribution != nullptr &&
+                         is_comparison_disabled(editor.get_context());
+  if (is_repair && !distribution->is_origin()) {
+    const auto id = static_cast<ObjectId>(distribution->choose_value({}).get_integer());
+    const Value value = distribution->choose_value({});
+    return adopt_label(editor, definition, statement.label, {id, std::string(value.get_string())});
+  }
+  if (statement.if_not_exists &&
+      find_enum_label(definition, statement.label) != definition.labels.end()) {
     editor.send_notice(fmt::format("enum label \"{}\" already exists, skipping", statement.label),
                        sqlstate::kDuplicateObject);
-    return;
+  } else {
+    insert_label(editor, definition, find_label_position(definition, statement), statement.label);
+    store_enum(editor, definition);
   }
-  auto position = end;
-  if (statement.neighbor) {
-    position = find_enum_label(definition, *statement.neighbor);
-    if (position == end) {
-      throw_sql_error(sqlstate::kInvalidParameterValue,
-                      quote_input(*statement.neighbor) + " is not an existing enum label");
-    }
-    if (statement.is_after) ++position;
-  }
-  insert_label(editor, definition, position, statement.label);
-  store_enum(editor, definition);
+  if (!is_repair) return;
+  const EnumLabel& label = *find_enum_label(definition, statement.label);
+  distribution->choose_value(Value::from_integer(to_integer(label.id)));
+  distribution->choose_value(Value::from_string(label.value));
 }
 
 void rename_enum_label(CatalogEditor& editor, const ast::RenameEnumLabel& statement) {

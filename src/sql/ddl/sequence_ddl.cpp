@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/catalog/sequence_bounds.h"
 #include "sql/catalog/sequences.h"
 #include "sql/ddl/object_names.h"
 #include "sql/types/type_info.h"
@@ -177,6 +178,8 @@ void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
       align_sequence_positions(sequence, old_increment, editor.get_context());
   }
   check_within_bounds(sequence, "RESTART", get_sequence_position(sequence, access).value);
+  if (!is_new && options.restart && editor.get_context().distribution != nullptr)
+    reset_sequence_bound(sequence, sequence.first_value, access);
 }
 
 void restart_sequence(DataAccess& access, SequenceDefinition& sequence, std::int64_t value) {

@@ -1,4 +1,5 @@
 #include "sql/ddl/truncate.h"
+#include "sql/catalog/sequence_bounds.h"
 
 #include <fmt/format.h>
 
@@ -65,6 +66,8 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
     for (const ObjectId sequence_id : table.owned_sequence_ids) {
       SequenceDefinition& sequence = editor.edit_sequence(sequence_id);
       restart_sequence(editor.get_access(), sequence, sequence.start);
+      if (editor.get_context().distribution != nullptr)
+        reset_sequence_bound(sequence, sequence.start, editor.get_access());
     }
   }
   fire_triggers(TriggerTiming::kAfter);

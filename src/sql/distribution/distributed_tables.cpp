@@ -10,6 +10,7 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/query_splitter.h"
+#include "sql/distribution/shared_state.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
 #include "sql/functions/function_builder.h"
@@ -115,6 +116,23 @@ std::optional<std::string> find_shard_key_name(std::int64_t oid, const CallConte
                       .message = "the pair cannot join the database: " + std::move(detail)});
 }
 
+// A distributed database has no statement that would end a slot or a prepared transaction, and its
+// pairs must start with equal catalogs.
+void check_pair_is_unused(DataAccess& access) {
+  access.assert_write_thread();
+  const VersionStore& versions = access.get_manager().versions;
+  if (versions.get_next_object_id() != kFirstUserTree)
+    throw_cannot_join("objects have been created on it");
+  if (!versions.get_prepared_transactions().is_empty())
+    throw_cannot_join("it has a prepared transaction; see pg_prepared_xacts");
+  for (const auto& [name, slot] : versions.get_slot_table().get_slots()) {
+    if (slot.state != SlotState::kDropped)
+      throw_cannot_join(fmt::format("it has the replication slot \"{}\"", name));
+  }
+  if (const ObjectHashes hashes = hash_shared_state(access); !hashes.empty())
+    throw_cannot_join(fmt::format("a statement has changed {} on it", hashes.begin()->first));
+}
+
 // Arguments: the database name, its pair ids, this pair's number from 1, the signing key, which
 // is empty for the first pair, and whether the pairs were restored. Without the last, the pair is
 // being added to an existing database. A removed pair has the id 0. Returns the key. A repetition
@@ -174,9 +192,7 @@ Value join_database(Arguments arguments, const CallContext& call) {
       return Value::from_string(stored->member.signing_key);
     }
     if (is_restored) throw_cannot_join("its data is not that of a distributed database");
-    if (access.get_manager().versions.get_next_object_id() != kFirstUserTree) {
-      throw_cannot_join("objects have been created on it");
-    }
+    check_pair_is_unused(access);
     if (key.empty()) {
       membership.member.signing_key.resize(kSigningKeySize);
       context.random.fill_bytes(std::as_writable_bytes(std::span(membership.member.signing_key)));

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/catalog/staged_index_build.h"
 #include "sql/distribution/membership.h"
 #include "sql/distribution/remote_operation.h"
 #include "sql/distribution/shard_map_store.h"
@@ -78,6 +79,9 @@ class DistributionContext final : public IdSource {
   [[nodiscard]] PairIndex get_own_pair() const { return own_pair_; }
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] bool is_origin() const { return role_ == Role::kOrigin; }
+
+  // Returns true only if the pair is verified; see pair_fence.h.
+  [[nodiscard]] bool is_known_verified() const { return is_pair_verified_; }
 
   // For the session.
 
@@ -227,6 +231,9 @@ class DistributionContext final : public IdSource {
   std::optional<PausedScan> paused_scan;  // Set by SplitPlan::run_fragments().
   // Of sequences whose positions on the other pairs arrive only after this step.
   std::vector<TreeId> unaligned_counter_ids;
+  // The session's, which it stores again when the step succeeds.
+  std::optional<StagedIndexBuild> index_build;
+  IndexStageResult index_stage_result;  // The worst of the other pairs, for the continuation.
 
  private:
   struct KeyCheck {

@@ -3,14 +3,21 @@
 #include <fmt/core.h>
 
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/sequence_bounds.h"
 #include "sql/distribution/pair_changes.h"
 #include "sql/distribution/pair_fence.h"
 #include "sql/distribution/pair_repair.h"
 #include "sql/distribution/shard_move.h"
+#include "txn/distribution_counters.h"
 #include "txn/shard_lock.h"
 
 namespace holdfast::sql {
 namespace {
+
+std::string make_history_key() {
+  return make_catalog_key(CatalogKeyKind::kMembership, "map history");
+}
 
 std::int64_t check_range(std::string_view name, std::int64_t value, std::int64_t minimum,
                          std::int64_t maximum) {
@@ -137,15 +144,51 @@ ShardMap lock_shard_map(ExecutionContext& context, LockMode mode) {
   return *context.distribution->read_map(context);
 }
 
+MapHistory read_map_history(DataAccess& access) {
+  const std::optional<Entry> entry =
+      access.get_reader().read_entry(kCatalogTree, make_history_key(), ReadMode::kLatest);
+  return entry ? decode_value<MapHistory>(entry->value) : MapHistory{};
+}
+
+bool has_uncompared_removal(DataAccess& access) {
+  return read_map_history(access).unverified_history_count >
+         access.get_reader().get_counter(kVerifiedHistoryCounter);
+}
+
+void replace_shard_map(const ShardMap& map, ExecutionContext& context) {
+  DataAccess& access = context.access;
+  const ShardMapPtr old_map =
+      ShardMapReader(read_membership(access).value().member).read_map(access, ReadMode::kLatest);
+  MapHistory history = read_map_history(access);
+  // A joining pair may have no map yet.
+  for (std::size_t index = 0; index < kShardCount && !old_map->pairs.empty(); ++index) {
+    const PairIndex old_owner = old_map->get_owner(static_cast<ShardNumber>(index));
+    const PairIndex owner = map.get_owner(static_cast<ShardNumber>(index));
+    if (owner == old_owner) continue;
+    history.moves_by_pair[old_owner].loss_version = map.version;
+    history.moves_by_pair[owner].gain_version = map.version;
+  }
+  for (const PairIndex pair : old_map->list_active_pairs()) {
+    if (!map.has_state(pair, PairState::kRemoved) || !is_comparison_disabled(context)) continue;
+    history.absent_pairs.push_back(pair);
+    if (!is_pair_verified(access))
+      history.unverified_history_count = access.get_reader().get_counter(kAbandonedHistoryCounter);
+    // That pair cannot hand over its positions.
+    skip_to_sequence_bounds({}, access);
+  }
+  access.get_writer().put_entry(kCatalogTree, make_history_key(), encode_value(history));
+  store_shard_map(access, map);
+}
+
 void publish_shard_map(ShardMap map, ExecutionContext& context) {
   ++map.version;
   context.distribution->add_operation(MapReplacement{map}, context);
-  store_shard_map(context.access, map);
+  replace_shard_map(map, context);
 }
 
 void run_operation(const MapReplacement& replacement, ExecutionContext& context) {
   lock_shard_map(context);
-  store_shard_map(context.access, replacement.map);
+  replace_shard_map(replacement.map, context);
 }
 
 void throw_invalid_map_change(std::string message) {

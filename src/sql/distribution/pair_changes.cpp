@@ -96,7 +96,7 @@ void remove_absent_pair(PairIndex pair, ShardMap map, ExecutionContext& context)
     context.distribution->add_operation(other_pair, PairListLock{});
     context.distribution->add_operation(other_pair, MapReplacement{map});
   }
-  store_shard_map(context.access, map);
+  replace_shard_map(map, context);
 }
 
 }  // namespace

@@ -62,9 +62,10 @@ std::set<std::string> read_accepted_losses(DataAccess& access) {
   return {losses->names.begin(), losses->names.end()};
 }
 
+// The receiver of a query finds its tables by name, and through views.
 std::uint64_t hash_layout(const TableDefinition& table) {
   Digest digest;
-  digest.add_values(table.shard_column);
+  digest.add_values(table.schema, table.name, table.view_query.bytes, table.shard_column);
   for (const ColumnDefinition& column : table.columns)
     digest.add_values(column.name, column.type_id, column.is_dropped);
   if (const IndexDefinition* primary_key = table.find_primary_key()) {
@@ -89,7 +90,8 @@ void check_layout(const TableDefinition& table, std::optional<std::uint64_t> sen
   throw SqlException(
       {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
        .message = fmt::format(
-           "table \"{}\" has different columns or keys on the pairs of the database", table.name),
+           "table \"{}\" has different columns, keys or names on the pairs of the database",
+           table.name),
        .hint = "Connect to each pair by its name to save its rows, and then drop the table."});
 }
 
@@ -139,10 +141,19 @@ bool are_losses_accepted(const std::set<std::string>& loss_names, DataAccess& ac
   return std::ranges::includes(read_accepted_losses(access), loss_names);
 }
 
+std::vector<std::string> list_reported_losses(DataAccess& access) {
+  const std::optional<Entry> entry =
+      access.get_reader().read_entry(kCatalogTree, make_differences_key(), ReadMode::kLatest);
+  if (!entry) return {};
+  auto differences = decode_value<StoredDifferences>(entry->value);
+  // A further promotion or restore does not end a loss.
+  if (differences.history_count <= access.get_reader().get_counter(kVerifiedHistoryCounter))
+    return {};
+  return std::move(differences.loss_names.value);
+}
+
 bool is_loss_reported(std::string_view loss_name, DataAccess& access) {
-  const std::optional<StoredDifferences> differences = read_differences(access);
-  return differences && std::count(differences->loss_names->begin(), differences->loss_names->end(),
-                                   loss_name) > 0;
+  return std::ranges::count(list_reported_losses(access), loss_name) > 0;
 }
 
 void mark_lost_values_skipped(DataAccess& access) {

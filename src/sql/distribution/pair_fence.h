@@ -50,6 +50,7 @@ void require_verified_pair(const ExecutionContext& context);
 
 [[nodiscard]] bool has_skipped_lost_values(DataAccess& access);
 [[nodiscard]] bool are_losses_accepted(const std::set<std::string>& loss_names, DataAccess& access);
+[[nodiscard]] std::vector<std::string> list_reported_losses(DataAccess& access);
 [[nodiscard]] bool is_loss_reported(std::string_view loss_name, DataAccess& access);
 
 // These two take effect at once.

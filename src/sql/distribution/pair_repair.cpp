@@ -115,7 +115,7 @@ void run_operation(const RepairStart& start, ExecutionContext& context) {
     throw_invalid_map_change(fmt::format("pair {} has a later shard map than pair {}",
                                          to_integer(own_pair) + 1, to_integer(start.source) + 1));
   }
-  if (start.map.version > 0) store_shard_map(access, start.map);
+  if (start.map.version > 0) replace_shard_map(start.map, context);
   RepairCopy copy{own_pair, {}, {}};
   for (const TablePtr& table : lock_all_tables(LockMode::kAccessExclusive, context)) {
     if (table->shard_column != 0) {
@@ -158,6 +158,36 @@ void run_operation(const RepairedRows& rows, ExecutionContext& context) {
       advance_row_counter(*table, context);
     if (table->shard_column != 0 && !table->is_partitioned())
       validate_references(*table, catalog, context);
+  }
+}
+
+TableComparison hash_read_tables(std::span<const TableLock> locks, ExecutionContext& context) {
+  TableComparison comparison;
+  if (!is_comparison_disabled(context)) return comparison;
+  CatalogReader catalog(context);
+  for (const TableLock& lock : locks) {
+    const TablePtr table = catalog.find_table(lock.table_id);
+    if (!table) continue;
+    comparison.layout_hashes[table->id] = hash_unverified_layout(*table, context).value();
+    if (lock.mode == LockMode::kAccessShare && is_copied_table(*table))
+      comparison.row_hashes[table->id] = hash_rows(*table, context.access);
+  }
+  return comparison;
+}
+
+void run_operation(const TableComparison& comparison, ExecutionContext& context) {
+  for (const auto& [table_id, hash] : comparison.layout_hashes) {
+    const TablePtr table = CatalogReader(context).find_table(table_id);
+    check_layout(table ? *table : TableDefinition{.name = std::to_string(to_integer(table_id))},
+                 hash);
+    const auto row_hash = comparison.row_hashes.find(table_id);
+    if (row_hash == comparison.row_hashes.end() ||
+        row_hash->second == hash_rows(*table, context.access))
+      continue;
+    throw SqlException(
+        {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+         .message = fmt::format("the copies of table \"{}\" have different rows", table->name),
+         .hint = "Call holdfast_repair_pair() first, or connect to each pair by its name."});
   }
 }
 

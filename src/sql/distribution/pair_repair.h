@@ -4,7 +4,9 @@
 // transaction. It leaves alone the definitions, and the tables whose definitions differ. All
 // functions are for the write thread.
 
+#include "sql/ddl/index_build_stages.h"
 #include "sql/distribution/remote_operation.h"
+#include "sql/planner/plan.h"
 
 namespace holdfast::sql {
 
@@ -15,5 +17,11 @@ void run_operation(const RepairStart& start, ExecutionContext& context);
 void run_operation(RepairCopy copy, ExecutionContext& context);
 // Throws 23503 after the last rows if a distributed row references one that the source lacks.
 void run_operation(const RepairedRows& rows, ExecutionContext& context);
+
+// Without the comparisons, a query sends these hashes of its tables, and otherwise none. They cover
+// the layout (see pair_fence.h), and the rows of a copied table that it only reads.
+TableComparison hash_read_tables(std::span<const TableLock> locks, ExecutionContext& context);
+// Throws 55000 if a table of this pair differs. For the write thread.
+void run_operation(const TableComparison& comparison, ExecutionContext& context);
 
 }  // namespace holdfast::sql

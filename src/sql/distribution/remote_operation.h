@@ -46,6 +46,7 @@ struct DdlChoices {
   std::vector<std::string> values;      // types/storage_encoding.h
   std::uint64_t copied_value_hash = 0;  // Of what it has stored in copied tables, for a comparison.
   std::optional<std::uint64_t> catalog_hash;  // See catalog_changes.h. Absent: no comparison.
+  bool has_index_stages = false;              // See ddl/index_build_stages.h.
 };
 
 // The rows that a pair locks for a query with SKIP LOCKED. See SplitPlan.
@@ -78,7 +79,8 @@ struct RepeatedStatement {
   bool is_sole_ddl = false;
   bool is_nested = false;  // It belongs to a routine.
   DdlChoices choices;
-  std::map<ObjectId, std::uint64_t> layout_hashes;  // Of a query's tables; see pair_fence.h.
+  std::map<ObjectId, std::uint64_t> layout_hashes;  // These two are a query's TableComparison.
+  std::map<ObjectId, std::uint64_t> row_hashes;
   RowQuotas row_quotas;
   std::size_t page_size = 0;  // Of a paged scan. 0: the pair returns all of its rows.
 };
@@ -139,6 +141,28 @@ struct ClockRead {
 struct ClockAdvance {
   WallTime time;
   std::optional<std::string> name;
+};
+
+// See ddl/index_build_stages.h for the next three.
+
+struct IndexStage {
+  enum class Kind : std::uint8_t { kScan, kWait, kCatchUp, kPause, kCloseGate, kLockTable };
+
+  Kind kind{};
+  Duration round_timeout{};
+};
+
+struct IndexStageResult {
+  Duration run_time{};
+  bool has_failed = false;
+};
+
+// Follows `stage` of the other pairs.
+struct IndexStageContinuation {
+  IndexStage stage;
+  bool can_use_gate = false;
+  std::optional<Duration> last_catch_up_time;
+  std::uint8_t growth_count = 0;  // Of the long catch-ups that have not become shorter.
 };
 
 // The remaining operations change the shard map; see map_changes.h.
@@ -215,6 +239,12 @@ struct RepairedRows {
   bool is_last = false;
 };
 
+// See pair_repair.h.
+struct TableComparison {
+  std::map<ObjectId, std::uint64_t> layout_hashes;
+  std::map<ObjectId, std::uint64_t> row_hashes;
+};
+
 // See pair_fence.h.
 struct LossAcceptance {};
 
@@ -223,7 +253,8 @@ using RemoteOperation =
                  ForwardedNotification, ClockRead, ClockAdvance, MapReplacement, ShardReservation,
                  MovedRows, ShardTransfer, PairListLock, CopiedEntries, PairCopy, PairRemoval,
                  SequenceAdvance, ObjectIdRead, ObjectIdAdvance, RepairStart, RepairCopy,
-                 RepairedRows, LossAcceptance, SettingOverrides, PausedScan>;
+                 RepairedRows, LossAcceptance, SettingOverrides, PausedScan, TableComparison,
+                 IndexStage, IndexStageResult, IndexStageContinuation>;
 
 struct OperationResult {
   // These two are first, so that they can be decoded alone.

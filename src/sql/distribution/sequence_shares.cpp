@@ -112,4 +112,20 @@ void adopt_sequence_share(const SequenceDonation& donation, DataAccess& access) 
   versions.set_counter(kSequenceShareCounter, encode_share(*donation.share));
 }
 
+void exclude_other_shares(const PairSlot& own_share, std::vector<PairSlot> other_shares,
+                          DataAccess& access) {
+  // Each donation was half of what the previous one had left.
+  std::ranges::sort(other_shares, {}, &PairSlot::sequence_period);
+  PairSlot share = own_share;
+  for (const PairSlot& other : other_shares) {
+    const std::uint32_t period = share.sequence_period;
+    if (other.sequence_period <= period || other.sequence_turn % period != share.sequence_turn)
+      continue;
+    share.sequence_period *= 2;
+    if (other.sequence_turn % share.sequence_period == share.sequence_turn)
+      share.sequence_turn += period;
+    get_versions(access).set_counter(kSequenceShareCounter, encode_share(share));
+  }
+}
+
 }  // namespace holdfast::sql

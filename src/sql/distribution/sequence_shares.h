@@ -42,5 +42,9 @@ std::optional<std::int64_t> split_replaced_share(DataAccess& access);
 // Throws 54000 if the share is too small.
 SequenceDonation donate_sequence_share(const PairSlot& map_slot, DataAccess& access);
 void adopt_sequence_share(const SequenceDonation& donation, DataAccess& access);
+// A promoted pair without a donor keeps its share, but may have lost its own donations from that.
+// This removes `other_shares` from it.
+void exclude_other_shares(const PairSlot& own_share, std::vector<PairSlot> other_shares,
+                          DataAccess& access);
 
 }  // namespace holdfast::sql

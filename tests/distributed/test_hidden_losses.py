@@ -1,0 +1,105 @@
+"""Further changes that a promoted pair has lost hide no loss, and mislead no repair."""
+
+import time
+
+import pytest
+from distributed_database import sell_seat
+from forced_promotion import lose_commits, read_refusal, repair_database
+from node_tools import kill_nodes
+from psycopg import errors
+
+ACCEPTANCE = "SELECT holdfast_accept_lost_rows()"
+
+
+def sell_journey(database, connection):
+    with connection.transaction():
+        for key in database.keys:
+            sell_seat(connection, key, "Ada")
+
+
+def read_refusal_after(database, statement):
+    """Return the refusal that remains once a comparison has seen the repair by `statement`."""
+    first_detail = read_refusal(database)
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        connection.execute(statement)
+    for _ in range(300):
+        if (detail := read_refusal(database)) != first_detail:
+            return detail
+        time.sleep(0.1)
+    raise AssertionError(f"no comparison has replaced the refusal: {first_detail}")
+
+
+def test_rewritten_table_is_named_until_the_loss_is_accepted(create_database):
+    database = create_database(2)
+    rewrite = "ALTER TABLE seats ALTER owner TYPE text USING owner || ''"
+    with lose_commits(database, 1) as connection:
+        sell_journey(database, connection)
+        connection.execute(rewrite)
+    assert "partly committed in: public.seats." in read_refusal(database)
+    assert read_refusal_after(database, rewrite).endswith("partly committed in: public.seats.")
+    repair_database(database, ACCEPTANCE)
+
+
+def test_shard_that_has_left_and_returned_is_reported(create_database):
+    database = create_database(2)
+    shard = f"holdfast_key_shard({database.keys[1]})"
+    with lose_commits(database, 1) as connection:
+        connection.execute(f"SELECT holdfast_move_shards({shard}, {shard}, 1)")
+        sell_journey(database, connection)
+        connection.execute(f"SELECT holdfast_move_shards({shard}, {shard}, 2)")
+    assert "A shard that has returned" in read_refusal(database)
+    detail = read_refusal_after(database, "SELECT holdfast_repair_pair(2, 1)")
+    assert detail.startswith("It has lost moves of shards both from it and to it.")
+    repair_database(database, ACCEPTANCE)
+    with lose_commits(database, 1):
+        pass
+    repair_database(database)
+
+
+def test_abandoned_coordinator_leaves_a_promoted_pair_refused(create_database):
+    database = create_database(3)
+    cluster = database.cluster
+    with lose_commits(database, 1) as connection:
+        sell_journey(database, connection)
+    assert "public.seats" in read_refusal(database)
+    kill_nodes(cluster, cluster.fetch_pair(2).nodes)
+    detail = read_refusal_after(database, "SELECT holdfast_abandon_pair(3)")
+    assert "could not be compared with that pair" in detail
+
+
+@pytest.mark.parametrize("pair_index", [0, 1])
+def test_repair_reads_no_table_that_has_another_name_on_one_pair(create_database, pair_index):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute(
+            """CREATE TABLE new_seats (service_id int PRIMARY KEY, seat text, owner text);
+            SELECT create_distributed_table('new_seats', 'service_id');
+            INSERT INTO new_seats SELECT n, 'aa', 'bb' FROM generate_series(1, 60) n;
+            CREATE TABLE old_seats (LIKE seats);
+            SELECT create_distributed_table('old_seats', 'service_id');
+            CREATE VIEW seat_view AS SELECT * FROM old_seats"""
+        )
+    with lose_commits(database, pair_index) as connection:
+        connection.execute(
+            """CREATE OR REPLACE VIEW seat_view AS SELECT * FROM old_seats WHERE seat > 1;
+            ALTER TABLE seats RENAME TO former_seats; ALTER TABLE new_seats RENAME TO seats"""
+        )
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        for name in "seats", "seat_view":
+            with pytest.raises(errors.ObjectNotInPrerequisiteState, match="different columns"):
+                connection.execute(f"SELECT * FROM {name}")
+
+
+def test_loss_outlasts_another_promotion(create_database):
+    database = create_database(2)
+    rewrite = "ALTER TABLE seats ALTER owner TYPE text USING owner || ''"
+    with lose_commits(database, 1) as connection:
+        sell_journey(database, connection)
+        connection.execute(rewrite)
+    read_refusal_after(database, rewrite)
+    with lose_commits(database, 1):
+        pass
+    assert read_refusal(database).endswith("partly committed in: public.seats.")
+    repair_database(database, ACCEPTANCE)

@@ -1,0 +1,133 @@
+"""A pair that has lost commits continues each sequence after all values that it has returned."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from distributed_database import fetch_owners, sell_seat
+from forced_promotion import lose_commits, promote_spares, read_refusal, repair_database, stop_spare
+from node_tools import kill_nodes
+from postgres_tools import query_value
+
+DRAW_COUNT = 20_000  # It exceeds the bound that a definition implies, and several later ones.
+
+
+def draw_last_value(connection, key, count, name="numbers"):
+    statement = f"""SELECT nextval('{name}') FROM seats, generate_series(1, {count})
+                    WHERE service_id = {key} AND seat = 1"""
+    return connection.execute(statement).fetchall()[-1][0]
+
+
+def test_promoted_pair_continues_after_its_lost_values(create_database):
+    database = create_database(2)
+    key = database.keys[1]
+    increments = {"ascending": 10, "descending": -1, "moved": 1, "restarted": 1}
+    with database.open_connection() as connection:
+        for name, increment in increments.items():
+            connection.execute(f"CREATE SEQUENCE {name} INCREMENT {increment}")
+        draw_last_value(connection, key, 10 * DRAW_COUNT, "restarted")
+        connection.execute("SELECT setval('moved', 1000000); ALTER SEQUENCE restarted RESTART")
+    with lose_commits(database, 1) as connection:
+        values = {name: draw_last_value(connection, key, DRAW_COUNT, name) for name in increments}
+    with database.open_connection() as connection:
+        for name, increment in increments.items():
+            last_value = query_value(connection, f"SELECT last_value FROM {name}")
+            skipped_count, remainder = divmod(last_value - values[name], increment)
+            assert 0 <= skipped_count <= abs(values[name]) / 4 and remainder == 0, name
+
+
+def test_promotion_of_all_pairs_repeats_no_value_that_a_row_has(create_database):
+    """The second pair loses the call of nextval, and the first only later commits."""
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+    stop_spare(database.cluster, 1)
+    with database.open_connection() as connection:
+        value = draw_last_value(connection, database.keys[1], DRAW_COUNT)
+        sell_seat(connection, database.keys[0], str(value))
+    stop_spare(database.cluster, 0)
+    promote_spares(database.cluster, 0, 1)
+    with database.open_connection() as connection:
+        assert fetch_owners(connection, database.keys[:1]) == [str(value)]
+        assert min(draw_last_value(connection, key, 1) for key in database.keys) > value
+
+
+def test_donor_that_loses_its_donation_gives_the_share_up_again(create_database):
+    """The second pair stays refused, and so cannot be a donor."""
+    database = create_database(2)
+    cluster = database.cluster
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+    stop_spare(cluster, 1)
+    with database.open_connection() as connection, connection.transaction():
+        for key in database.keys:
+            sell_seat(connection, key, "Ada")
+    old_spare = cluster.find_node("spare", 0)
+    stop_spare(cluster, 0)
+    old_directory = shutil.copytree(old_spare.data_directory, cluster.directory / "old_spare")
+    promote_spares(cluster, 1)
+    read_refusal(database)
+    stop_spare(cluster, 0)
+    shutil.rmtree(old_spare.data_directory)
+    old_directory.rename(old_spare.data_directory)
+    promote_spares(cluster, 0)
+    read_refusal(database)
+    repair_database(database, "SELECT holdfast_accept_lost_rows()")
+    with database.open_connection() as connection:
+        values = [draw_last_value(connection, key, 1) for key in database.keys for _ in range(20)]
+    assert len(set(values)) == len(values)
+
+
+def test_pair_that_was_silent_gets_the_bounds_later(create_database):
+    database = create_database(2)
+    cluster, key = database.cluster, database.keys[1]
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+    with lose_commits(database, 1) as connection:
+        draw_last_value(connection, key, 1)
+        nodes = cluster.fetch_pair(0).nodes
+        try:
+            for node in nodes:
+                node.send_signal(signal.SIGSTOP)
+            value = draw_last_value(connection, key, DRAW_COUNT)
+        finally:
+            for node in nodes:
+                node.send_signal(signal.SIGCONT)
+        sell_seat(connection, database.keys[0], str(value))
+        time.sleep(4)  # No interface shows a bound. An attempt and its delay take 1.5 s.
+    with database.open_connection() as connection:
+        assert query_value(connection, "SELECT last_value FROM numbers") >= value
+
+
+def test_last_value_is_beyond_the_values_of_an_abandoned_pair(create_database):
+    database = create_database(2, spares=0)
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+        value = draw_last_value(connection, database.keys[1], DRAW_COUNT)
+        sell_seat(connection, database.keys[0], str(value))
+        kill_nodes(database.cluster, database.cluster.fetch_pair(1).nodes)
+        connection.execute("SET holdfast.compare_catalogs = off")
+        connection.execute("SELECT holdfast_abandon_pair(2)")
+        assert query_value(connection, "SELECT last_value FROM numbers") >= value
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+def test_sequence_can_pass_its_bounds_before_it_is_committed(database, ending):
+    with database.open_connection() as connection:
+        connection.execute(
+            f"""BEGIN; DROP SEQUENCE IF EXISTS numbers;
+            DO $$ BEGIN
+                CREATE SEQUENCE numbers;
+                PERFORM nextval('numbers') FROM generate_series(1, {DRAW_COUNT});
+            END $$"""
+        )
+        value = query_value(connection, "SELECT currval('numbers')")
+        assert value == 3 * DRAW_COUNT - 2
+        connection.execute(f"{ending}; DROP SEQUENCE IF EXISTS numbers")
+
+
+def test_short_sequence_returns_its_last_value(database):
+    with database.open_connection() as connection:
+        connection.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers MAXVALUE 30")
+        assert [draw_last_value(connection, key, 10) for key in database.keys] == [28, 29, 30]
