@@ -155,6 +155,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 
 One entry for each cause: who found it, how it showed, the fix, its cost and its test.
 
+- [`holdfast_abandon_pair` lifted another pair's fence, and lowered `last_value`](bugs/abandoned-pair-hides-losses.md)
 - [After a rename and a forced promotion, the replaced primary renewed its lease from an absent record](bugs/absent-record-renews-lease.md)
 - [A foreign key action ran some expressions as the caller](bugs/action-expressions-run-as-caller.md)
 - [`add-pair` ended a database's restorability, and accepted a pair with a replica](bugs/added-pair-lacks-archive.md)
@@ -167,6 +168,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After ALTER COLUMN TYPE, IN, BETWEEN and CASE compared in other types than in PostgreSQL](bugs/altered-type-keeps-shorthands.md)
 - [The loss of all primaries took a pair's quorum](bugs/arbiters-are-primaries.md)
 - [A restore gave the data of a drill copy, or of a deposed site](bugs/archive-mixes-two-sites.md)
+- [Appending to an array in a routine's loop took quadratic time](bugs/array-append-is-quadratic.md)
 - [An array from an int2vector started at 1 once it was stored or combined](bugs/array-lower-bound.md)
 - [Triggers had the wrong list of assigned columns](bugs/assigned-columns-of-triggers.md)
 - [An attached partition did not draw from its parent's identity, and a copy of a partition did](bugs/attached-partition-identity.md)
@@ -191,6 +193,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Many slow calls in one row aborted the primary](bugs/calls-in-one-row-never-yield.md)
 - [A cancel between two requests was dropped, and the work committed](bugs/cancel-between-requests-dropped.md)
 - [Cancelling a task during a disk call blocked the event loop until the call returned](bugs/cancelled-disk-call-blocks-loop.md)
+- [A DELETE without a shard key fired a cascaded statement trigger on each pair](bugs/cascade-fires-statement-trigger-on-each-pair.md)
 - [A cascade searched an index that a large transaction had dropped](bugs/cascade-scans-dropped-index.md)
 - [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
 - [ROLLBACK AND CHAIN kept the READ ONLY of a savepoint](bugs/chained-rollback-read-only.md)
@@ -239,6 +242,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [DDL on many partitions took quadratic time under its locks](bugs/ddl-on-many-partitions.md)
 - [DDL listed a hierarchy, or resolved an expression, before it had the locks](bugs/ddl-resolved-before-locks.md)
 - [DDL in a routine replaced the trees of a running statement, and pending events kept old row formats](bugs/ddl-under-running-statements.md)
+- [A deadlock across pairs lasted while its pairs shared none of the first three](bugs/deadlock-without-first-pairs.md)
 - [After a change of the option `user`, default privileges failed, applied to nobody, or reached the wrong role](bugs/default-privileges-after-rename.md)
 - [Deferred checks before a takeover counted as waiting for a standby](bugs/deferred-checks-shorten-commit-wait.md)
 - [A deferred trigger ran as the role at COMMIT](bugs/deferred-trigger-role.md)
@@ -265,6 +269,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Domains and inherited NOT NULL were skipped, or checked on the wrong columns](bugs/domains-checked-on-stored-rows.md)
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
 - [A promoted pair served half of a transaction whose other pair had been drained](bugs/drained-pair-hides-split-transaction.md)
+- [`--target-name` failed on the archive of a drained pair](bugs/drained-pair-lacks-restore-point.md)
 - [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
 - [Stored definitions read another field after a row type had lost one](bugs/dropped-field-shifts-stored-rows.md)
 - [pg_dump failed on a distributed table of over 48 MiB](bugs/dump-exceeds-transfer-limit.md)
@@ -285,7 +290,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The planner's estimate of a tall tree aborted the primary](bugs/estimate-of-tall-tree-is-exponential.md)
 - [A local cluster whose etcd was killed in its first start never started again](bugs/etcd-killed-in-first-start.md)
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
-- [Open: after an eviction, registered clones can stop both originals](bugs/eviction-adopts-clone-addresses.md)
+- [After an eviction, registered clones stopped both originals](bugs/eviction-adopts-clone-addresses.md)
 - [The arguments of EXECUTE were evaluated outside the transaction's isolation](bugs/execute-arguments-without-locks.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
 - [A power failure brought an expired base back without its log](bugs/expiry-is-not-synced.md)
@@ -306,6 +311,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A late request of the former serving process took its session back](bugs/former-gateway-process-takes-session-back.md)
 - [Notifications for another pair exceeded the node's memory](bugs/forwarded-operations-exceed-memory.md)
 - [Other pairs executed forwarded rows again](bugs/forwarded-rows-executed-again.md)
+- [A row that another pair stored had neither its role nor its COPY line](bugs/forwarded-rows-lose-their-origin.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
 - [Functions in a cursor resolved names with the search path of its DECLARE](bugs/functions-ignore-later-search-path.md)
 - [The idle timeout ended a session that was sending a pipeline or reading a reply](bugs/gateway-activity-counted-as-idle.md)
@@ -329,6 +335,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An exception handler released the lock of a concurrent index build or drop](bugs/handler-releases-index-gate.md)
 - [Errors still revealed the rows that a view hides](bugs/hidden-row-errors.md)
 - [An identity column needed a privilege on its sequence](bugs/identity-needs-sequence-privilege.md)
+- [An idle gateway closed its port before its successor could start](bugs/idle-gateway-exits-before-successor.md)
 - [An idle listener never learned that its session was lost](bugs/idle-listener-of-lost-session.md)
 - [Idle listeners stalled all requests, and took the memory of small transactions](bugs/idle-listeners-stall-and-fill-memory.md)
 - [Idle stacks kept the primary out of memory](bugs/idle-stacks-keep-pages.md)
@@ -346,11 +353,13 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One view of 0.1.0 that no longer binds failed the dump of the whole database](bugs/invalid-view-fails-dump.md)
 - [An inner JOIN USING always returned the left input's value](bugs/join-using-returns-left-value.md)
 - [A char(n) comparison on a varchar key column missed rows](bugs/key-suffix-of-another-type.md)
+- [`archive disable` reported success without the commits of a lagging archive](bugs/lagging-archive-ends-silently.md)
 - [A follower that fell 32 MiB behind lost its sessions and started over](bugs/lagging-follower-loses-sessions.md)
 - [A rejoining node advised a forced promotion, and then continued by itself](bugs/lagging-record-asks-for-operator.md)
 - [An autocommit SELECT with over 256 KiB of parameters took locks](bugs/large-bind-split-from-execute.md)
 - [A row with over 64 MiB of text could not be restored from an uncompressed archive](bugs/large-copy-data-message.md)
 - [One row of over 48 MiB made every move of its shard fail](bugs/large-row-blocks-move.md)
+- [A cursor or a driver could not read a distributed table of over 48 MiB](bugs/large-scan-of-all-pairs-fails.md)
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
 - [Values on overflow pages were cold after a takeover](bugs/large-values-cold-after-takeover.md)
@@ -379,7 +388,10 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A pair repeated sequence values after a forced promotion or a power loss](bugs/lost-commits-repeat-sequence-values.md)
 - [An error of the publisher named a valid transaction for SKIP](bugs/lost-connection-invites-skip.md)
 - [A lost add-pair or ALTER DEFAULT PRIVILEGES could not be repaired in the usual way](bugs/lost-ddl-cannot-be-repaired.md)
+- [An idle transaction kept its locks if the gateway missed the end of its active session](bugs/lost-end-notice-keeps-locks.md)
+- [A lost ALTER TYPE ... ADD VALUE could not be repeated](bugs/lost-enum-label-cannot-be-repeated.md)
 - [After slow answers of etcd, one lost request kept a healthy member from acting for seconds](bugs/lost-etcd-check.md)
+- [A lost rewrite of a table hid its partly committed transactions](bugs/lost-rewrite-hides-split-transaction.md)
 - [A session without a valid role could change the defaults of all roles](bugs/lost-role-changes-all-defaults.md)
 - [A shard move or a drain failed an application's transaction](bugs/maintenance-fails-applications.md)
 - [An administrator's REFRESH or REINDEX ran the owner's functions as SUPERUSER](bugs/maintenance-runs-as-administrator.md)
@@ -403,10 +415,12 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore, each new subscription was silently disabled](bugs/new-subscription-disabled-after-restore.md)
 - [A new table hid the source of its own definition, and a declared operator a built-in one](bugs/new-table-hides-its-sources.md)
 - [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)
+- [After DDL, a transaction got no notices from other pairs](bugs/notices-dropped-after-ddl.md)
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
 - [ON COMMIT DELETE ROWS used up object ids](bugs/on-commit-delete-rows-uses-ids.md)
 - [One temporary schema stopped the removal of all](bugs/one-temporary-schema-stops-cleanup.md)
+- [Snapshots of an only member hid its admission of a standby](bugs/only-member-snapshots.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
 - [COPY accepted parameters](bugs/open-session-differences.md)
 - [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
@@ -418,6 +432,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The schema owner could replace a cast between built-in types](bugs/owner-replaces-builtin-cast.md)
 - [A pair could not resume after a reboot, a new hardware id or an orderly stop](bugs/pair-cannot-resume.md)
 - [A primary that started without etcd resolved no branch and no deadlock](bugs/pair-without-etcd-knows-no-peer.md)
+- [The pairs bound one statement to different definitions](bugs/pairs-bind-different-definitions.md)
 - [Pairs gave equal ids to rows without a primary key](bugs/pairs-have-equal-row-ids.md)
 - [A new increment or setval made pairs return sequence values again](bugs/pairs-repeat-sequence-values.md)
 - [Concurrent DDL dropped a table on some pairs only](bugs/pairs-resolve-ddl-separately.md)
@@ -425,6 +440,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
 - [A procedure that had committed was reported as rolled back](bugs/partial-reply-hides-commit.md)
+- [A row had another `ctid` through its parent than in its partition](bugs/partition-row-has-two-ctids.md)
 - [The cache of patterns kept 2.5 GB after 31 small statements](bugs/pattern-cache-omits-captures.md)
 - [A backup that was paused for 2 s could fail](bugs/paused-backup-fails.md)
 - [A member that was paused 95% of the time was replaced late, or never](bugs/paused-member-replaced-late.md)
@@ -437,11 +453,13 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Conditions, errors, `pg_locks` and EXPLAIN showed rows that a policy hides](bugs/policies-reveal-hidden-values.md)
 - [WITH CHECK missed a moved row, and followed the unique checks of a table with a generated column](bugs/policy-checked-on-another-row.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
+- [COMMIT PREPARED waited for a standby without a limit](bugs/prepared-decision-never-refused.md)
 - [EXECUTE rounded an argument by another schema's domain](bugs/prepared-domain-resolved-at-execute.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
 - [A transaction that was prepared after SET ROLE belonged to the login role](bugs/prepared-transaction-owner.md)
 - [Prepared transactions that filled the memory limit could not end](bugs/prepared-transactions-at-memory-limit.md)
+- [A slot was lost although two nodes had its WAL](bugs/primary-lacks-slot-wal.md)
 - [A primary that had lost the gateways and etcd kept its role](bugs/primary-without-gateways-and-etcd.md)
 - [Locks and ON CONFLICT needed other privileges than in PostgreSQL](bugs/privileges-of-locks-and-upserts.md)
 - [A promoted pair that differed could serve, or seemed to](bugs/promoted-pair-escapes-its-fence.md)
@@ -468,6 +486,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [REFRESH SEQUENCES skipped a partitioned table without partitions](bugs/refresh-skips-table-without-partitions.md)
 - [A donor without a standby halved its share of every sequence every 5 s](bugs/refused-donation-halves-sequence-share.md)
 - [A refused PREPARE TRANSACTION kept its locks on other pairs](bugs/refused-prepare-keeps-branches.md)
+- [A refused CREATE or DROP SUBSCRIPTION still created or dropped the slot](bugs/refused-subscription-ddl-changes-slot.md)
 - [A regclass[] literal in a default or a CHECK did not follow a rename](bugs/regclass-array-follows-rename.md)
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
 - [A regular expression of 442 bytes aborted the primary](bugs/regex-repeats-empty-groups.md)
@@ -478,6 +497,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One failure during a rename left the pair without a primary, and a reused name ended nodes](bugs/rename-with-one-failure.md)
 - [After a restore of etcd, a pair that had been renamed and then deleted served under its first name](bugs/renamed-and-deleted-pair-returns.md)
 - [The manual's repair of lost DDL corrupted rows](bugs/repair-decodes-rows-of-another-layout.md)
+- [A query of a repair decoded the rows of another table](bugs/repair-query-reads-renamed-table.md)
 - [While etcd was down, a repair made a member give up its role](bugs/repair-without-etcd.md)
 - [A takeover during DDL dropped a table's rows on one pair](bugs/repeated-ddl-drops-its-trees.md)
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
@@ -499,10 +519,12 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
 - [A restored database returned sequence values that its rows had](bugs/restore-repeats-sequence-values.md)
+- [Pairs that were restored to different times formed a database](bugs/restore-times-were-not-compared.md)
 - [After a restore of etcd, a database that had replaced another of its name vanished](bugs/restored-etcd-hides-replaced-database.md)
 - [A restore of etcd revived a deleted pair](bugs/restored-etcd-revives-deleted-pair.md)
 - [A restored subscription without a position accepted an advanced slot](bugs/restored-subscription-skips-gap.md)
 - [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
+- [A pair that had lost a shard's move and its return served outdated rows](bugs/returned-shard-has-outdated-rows.md)
 - [A site that was lost during its promotion deposed the site that had been promoted since](bugs/returning-site-deposes-later-promotion.md)
 - [A function in ALTER TABLE read the table as empty](bugs/rewrite-hides-rows-from-its-function.md)
 - [The code for a definite rollback was also pgjdbc's code for a closed socket](bugs/rollback-code-shared-with-drivers.md)
@@ -526,7 +548,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Open: following a row that returns to its former keys takes quadratic time](bugs/row-that-returns-to-its-key.md)
 - [Two failover rules could be removed without a failing test](bugs/rules-without-a-failing-test.md)
 - [Adjacent comments or operators kept the parser busy for hours](bugs/scanner-is-quadratic.md)
+- [`tsvector` and `tsquery` values had another order than in PostgreSQL](bugs/search-types-sort-by-bytes.md)
 - [A gateway's second cut, or a lossy gateway's cut beside a healthy one, stalled for over 6 s](bugs/second-gateway-cut.md)
+- [A second promotion forgot an unaccepted loss, or a donated share](bugs/second-promotion-forgets-a-loss.md)
 - [A second ALTER COLUMN TYPE kept the cast that the first one wrote](bugs/second-type-change-keeps-cast.md)
 - [COMMIT did not sync a sequence call whose savepoint was rolled back](bugs/sequence-call-in-rolled-back-savepoint.md)
 - [DDL on a sequence did not wait for callers of nextval, and the wrong readers locked it](bugs/sequence-functions-take-no-lock.md)
@@ -540,9 +564,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A shuffle of a large array stalled its thread](bugs/shuffle-never-yields.md)
 - [A SIGTERM just after SIGUSR2 skipped the drain](bugs/sigterm-during-gateway-upgrade.md)
 - [Members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
+- [The simulator confirmed every recovery that claimed to have no witness](bugs/simulator-confirms-needless-wait.md)
 - [`site promote` chose a node with a deposed history, and lost the commits that had arrived](bugs/site-promotion-takes-deposed-log.md)
 - [A site's promotion discarded an acknowledged commit that had arrived](bugs/site-promotion-voids-arrived-commit.md)
 - [LIMIT with SKIP LOCKED locked rows on every pair](bugs/skip-locked-locks-each-pair.md)
+- [SKIP LOCKED and NOWAIT missed a commit on a participant that had been without a primary](bugs/skip-locked-misses-an-acknowledged-commit.md)
 - [A deadlock with the creation of a slot was never detected](bugs/slot-creation-deadlock.md)
 - [One sort, one UPDATE or one damaged byte stopped a replication slot](bugs/slot-lost-to-transient-space.md)
 - [A commit was in neither the snapshot nor the stream of a new slot](bugs/slot-misses-commit-beside-publication.md)
@@ -570,11 +596,13 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Without a spare, a standby that the gateways could not reach replaced a healthy primary](bugs/standby-without-clients-wins.md)
 - [`ROW(w.*, w.*, ...)` took a node past its memory bound](bugs/stars-expand-without-limit.md)
 - [One statement created or dropped a slot twice without an error](bugs/statement-creates-slot-twice.md)
+- [A move of shards hid rows from SKIP LOCKED, and failed an INSERT's deferred trigger](bugs/statements-beside-a-move.md)
 - [`holdfast status` advised emptying the only copy of commits that a promotion had given up](bugs/status-advises-emptying-only-copy.md)
 - [`status` reported a pair in sync while an expired lease held every reply](bugs/status-ignores-expired-lease.md)
 - [`status` and `confirm-recovery` reported what was false](bugs/status-reports-false-health.md)
 - [A script of SET statements filled the primary's memory with frames](bugs/steps-mirror-without-flow-control.md)
 - [An orderly stop during a handover was not recorded](bugs/stop-during-handover-not-recorded.md)
+- [Generated columns and unique indexes ignored the abbreviations of the session's zone](bugs/stored-expressions-ignore-session-zone.md)
 - [Indexes and CHECK constraints of 0.1.0 made valid writes fail after the upgrade](bugs/stored-expressions-of-first-release.md)
 - [A literal in a CHECK or an index changed its value with the column's type](bugs/stored-literal-follows-column-type.md)
 - [Two corrections of the binder broke stored indexes, constraints and views](bugs/stored-nullif-and-recursive-views.md)
@@ -588,21 +616,27 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A value over 32 MiB stopped a subscription for good](bugs/subscription-stops-on-large-value.md)
 - [An update of a partitioned table without a key stopped a subscription for good](bugs/subscription-stops-on-partitioned-table.md)
 - [A subscription applied changes through a table's former types and key](bugs/subscription-uses-stale-definitions.md)
+- [The gateway's supervisor forked beside the allocator's thread](bugs/supervisor-forks-beside-allocator-thread.md)
 - [A syntax error repeated the password](bugs/syntax-error-repeats-password.md)
 - [Notifications, commit outcomes and prepared locks filled every disk](bugs/system-trees-fill-the-disk.md)
 - [PostgreSQL's dump of a view with a whole-row reference was refused](bugs/table-name-as-type.md)
 - [A query failed with 42P01 although its table always existed](bugs/table-replaced-during-binding.md)
 - [A short takeover aborted a COMMIT that had run for over 5 s](bugs/takeover-aborts-slow-vote.md)
+- [A takeover split a transaction whose reply was waiting for a log sync](bugs/takeover-before-the-end-of-a-reply.md)
 - [A takeover counted as idle time and as waiting for a standby, and lock_timeout started again](bugs/takeover-counted-against-timeouts.md)
 - [`--target-lsn` restored another timeline's commits, or another frame](bugs/target-lsn-is-ambiguous.md)
 - [`--target-name` restored the pairs of a database to different times](bugs/target-name-gives-two-times.md)
 - [Text search of a large value aborted the primary](bugs/text-search-in-one-step.md)
 - [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
+- [Times and intervals were accepted with punctuation that PostgreSQL rejects](bugs/time-input-ignores-punctuation.md)
 - [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)
 - [A timeout reported an error that the routine handles](bugs/timeout-reports-handled-error.md)
 - [With hundreds of gateway threads, TLS handshakes timed out and kept a restarted node out of the pair](bugs/tls-handshakes-repeat.md)
 - [A run of dollar signs took quadratic time, and ignored the timeout](bugs/token-estimate-is-quadratic.md)
+- [With a wrong clock, a restored pair reported outcomes for another history's ids](bugs/transaction-ids-repeat-with-wrong-clock.md)
 - [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)
+- [`setval` and `set_config` in a trigger counted only on the first pair](bugs/trigger-effects-stay-on-their-pair.md)
+- [A hash join crashed in a build without optimization](bugs/two-classes-with-one-name.md)
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
 - [Undoing a deletion silently ended the archive](bugs/undone-deletion-ends-archive.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
@@ -619,6 +653,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The upgrade missed constraints with `power`, and names that are reserved now](bugs/upgrade-misses-power-checks-and-reserved-names.md)
 - [The upgrade could hand a pair to a pool node of the old release](bugs/upgrade-takes-old-pool-node.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
+- [`database create` accepted a pair with a slot, a prepared transaction or no public schema](bugs/used-pair-joins-a-database.md)
 - [SUBSTRING FOR a parameter and three catalog queries were refused](bugs/valid-calls-refused.md)
 - [VALIDATE CONSTRAINT accepted a foreign key that a moving row violated](bugs/validation-misses-moved-row.md)
 - [VALUES had no column limit](bugs/values-without-column-limit.md)
@@ -629,11 +664,13 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A sorted cursor with a volatile output took its stable outputs from later settings](bugs/volatile-cursor-uses-later-settings.md)
 - [Volatile calls in window keys and group keys ran once for each mention](bugs/volatile-keys.md)
 - [Volatile outputs ran for unfetched rows, and not for those that OFFSET skips](bugs/volatile-outputs-of-unfetched-rows.md)
+- [An advisory lock of a deferred trigger passed to another connection](bugs/vote-leaves-session-state.md)
 - [The choice of voters left a pair without a quorum](bugs/voters-leave-no-quorum.md)
 - [Without a spare, a healthy primary waited 1.75 s, and could lose its role to a cut-off standby](bugs/wait-without-a-spare.md)
 - [A concurrent index build that only waited counted as the cause of silent primaries](bugs/waiting-index-build-counts-as-stall.md)
 - [Deadlocks through a session lock or concurrent DDL were never found](bugs/waits-outside-the-wait-graph.md)
 - [Beside a writing WITH query, a write skipped a row that a function had changed](bugs/write-beside-cte-skips-changed-row.md)
+- [Many writers cost a current subscriber its slot](bugs/writers-starve-change-stream.md)
 - [Three kinds of statement wrote into an outdated index, which a former primary then took for current](bugs/writes-into-outdated-index.md)
 - [A zero-based array sorted after the one-based array of its elements](bugs/zero-based-array-sorts-last.md)
 - [Three spellings of a stored time with a zone name changed their values](bugs/zone-literal-spellings.md)
