@@ -121,8 +121,8 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
       syntax.parameter_count > 0 && std::holds_alternative<ast::CopyTo>(syntax.node);
   if (hides_parameters) parameter_types.clear();
 
-  StatementStatistics statistics(context, options.samples,
-                                 options.parameters.values.value_or(std::span<const Value>()));
+  PlanningStatistics statistics(context, options.samples,
+                                options.parameters.values.value_or(std::span<const Value>()));
   set_plan(plan_statement(
       get_query(syntax),
       {.parameter_count = hides_parameters ? 0 : syntax.parameter_count,

@@ -269,7 +269,7 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
     context.catalog.exclude_from_search(table.id);
     constexpr std::size_t kSampleCacheSize = std::size_t{16} << 20;
     SampleCache samples(kSampleCacheSize);
-    StatementStatistics statistics(context.execution, samples, {});
+    PlanningStatistics statistics(context.execution, samples, {});
     plan = plan_statement(insert, {.statistics = &statistics}, context);
     check_all_privileges(editor.get_context(), plan->required_privileges);
     if (!is_rebuilt) {

@@ -55,7 +55,7 @@ bool has_secret_rows(const TableDefinition& table, HiddenRows hidden_rows,
 
 }  // namespace
 
-struct StatementStatistics::Evaluation {
+struct PlanningStatistics::Evaluation {
   Evaluation(ExecutionContext& context, std::size_t slot_count, std::size_t parameter_count)
       : runtime(context), evaluator(runtime, slot_count, parameter_count) {}
 
@@ -63,14 +63,14 @@ struct StatementStatistics::Evaluation {
   Evaluator evaluator;
 };
 
-void StatementStatistics::start_planning(Sampling sampling) {
+void PlanningStatistics::start_planning(Sampling sampling) {
   was_used_ = true;
   sampling_ = sampling;
   assumptions_.clear();
   sample_pass_count_ = 0;
 }
 
-std::unique_ptr<StatementStatistics::Evaluation> StatementStatistics::prepare_evaluation(
+std::unique_ptr<PlanningStatistics::Evaluation> PlanningStatistics::prepare_evaluation(
     const ExpressionList& expressions) {
   std::size_t slot_count = 0;
   std::vector<Value> values;
@@ -101,8 +101,8 @@ std::unique_ptr<StatementStatistics::Evaluation> StatementStatistics::prepare_ev
   return evaluation;
 }
 
-std::optional<double> StatementStatistics::record_assumption(PlanAssumption assumption,
-                                                             const ExpressionList& expressions) {
+std::optional<double> PlanningStatistics::record_assumption(PlanAssumption assumption,
+                                                            const ExpressionList& expressions) {
   if (assumptions_.size() >= kMaxAssumptionCount) return std::nullopt;
   const std::unique_ptr<Evaluation> evaluation = prepare_evaluation(expressions);
   if (evaluation == nullptr) return std::nullopt;
@@ -111,22 +111,22 @@ std::optional<double> StatementStatistics::record_assumption(PlanAssumption assu
   return assumptions_.back().assumption.count;
 }
 
-std::optional<double> StatementStatistics::count_range_entries(const ScanNode& scan) {
+std::optional<double> PlanningStatistics::count_range_entries(const ScanNode& scan) {
   if (has_secret_rows(*scan.target.table, scan.hidden_rows, context_)) return std::nullopt;
   return record_assumption({.kind = PlanAssumption::Kind::kRangeEntries, .scan = scan},
                            list_key_values(scan));
 }
 
-std::optional<double> StatementStatistics::measure_size(const ExpressionPtr& value) {
+std::optional<double> PlanningStatistics::measure_size(const ExpressionPtr& value) {
   return record_assumption({.kind = PlanAssumption::Kind::kSize, .expression = value}, {value});
 }
 
-bool StatementStatistics::start_sample_pass(const TableRelation& table) {
+bool PlanningStatistics::start_sample_pass(const TableRelation& table) {
   return sampling_ == Sampling::kEnabled && ++sample_pass_count_ <= kMaxSamplePassCount &&
          !has_secret_rows(*table.table, table.hidden_rows, context_);
 }
 
-std::optional<SampleMatches> StatementStatistics::count_sample_matches(
+std::optional<SampleMatches> PlanningStatistics::count_sample_matches(
     const TableRelation& table, const ExpressionPtr& condition) try {
   if (!start_sample_pass(table)) return std::nullopt;
   const PlanAssumption assumption{.kind = PlanAssumption::Kind::kSampleMatches,
@@ -146,7 +146,7 @@ std::optional<SampleMatches> StatementStatistics::count_sample_matches(
   return std::nullopt;
 }
 
-std::optional<ValueDistribution> StatementStatistics::describe_values(
+std::optional<ValueDistribution> PlanningStatistics::describe_values(
     const TableRelation& table, const ExpressionList& values) try {
   if (sampling_ == Sampling::kDisabled) return std::nullopt;
   const std::shared_ptr<TableSample> sample = samples_.get_sample(*table.table, context_);
@@ -177,15 +177,15 @@ std::optional<ValueDistribution> StatementStatistics::describe_values(
   return std::nullopt;
 }
 
-double StatementStatistics::count_distinct_keys(const TableDefinition& table,
-                                                const IndexDefinition& index,
-                                                std::size_t key_count) {
+double PlanningStatistics::count_distinct_keys(const TableDefinition& table,
+                                               const IndexDefinition& index,
+                                               std::size_t key_count) {
   if (sampling_ == Sampling::kDisabled) return 1;
   return samples_.get_sample(table, context_)
       ->count_distinct_keys(index, key_count, context_.access);
 }
 
-std::unique_ptr<PlanAssumptions> StatementStatistics::take_assumptions(const StatementPlan& plan) {
+std::unique_ptr<PlanAssumptions> PlanningStatistics::take_assumptions(const StatementPlan& plan) {
   constexpr double kMaxTestCostFraction = 0.2;
   const double max_test_cost = kMaxTestCostFraction * get_total_cost(plan);
   std::vector<PlanAssumption> assumptions;

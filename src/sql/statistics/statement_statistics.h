@@ -11,11 +11,11 @@ namespace holdfast::sql {
 
 // Measures the data for the planner with the values of one execution, and records what the plan
 // then assumes.
-class StatementStatistics final : public StatisticsSource {
+class PlanningStatistics final : public StatisticsSource {
  public:
   // `parameters` is empty if the statement is only described.
-  StatementStatistics(ExecutionContext& context, SampleCache& samples,
-                      std::span<const Value> parameters)
+  PlanningStatistics(ExecutionContext& context, SampleCache& samples,
+                     std::span<const Value> parameters)
       : context_(context), samples_(samples), parameters_(parameters) {}
 
   void start_planning(Sampling sampling) override;
