@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <exception>
+#include <vector>
 
 #include "replication/node_context.h"
 #include "storage/page_store.h"
@@ -17,8 +18,9 @@ class DataVerifier {
  public:
   DataVerifier(NodeContext& context, PageStore& store);
 
-  // Notes damage that a transfer to another node has found.
-  void record_failure(const std::exception_ptr& failure) { failure_ = failure; }
+  // Notes damage that a transfer to another node has found. For a page that has been repaired, it
+  // starts a verification instead, because the transfer may have read an earlier checkpoint.
+  void record_failure(const std::exception_ptr& failure);
 
   // For a node that no peer can replace: tries to rewrite the damaged page from memory, in the
   // background. A success clears the failure and starts the verification again.
@@ -40,6 +42,7 @@ class DataVerifier {
   std::exception_ptr attempted_failure_;  // That of the last repair.
   std::uint64_t completed_pass_count_ = 0;
   bool has_repaired_page_ = false;  // Since the last complete pass.
+  std::vector<storage::PageLocation> repaired_locations_;
   Task task_;
   Task repair_task_;
 };
