@@ -9,6 +9,9 @@ In DDL, which runs on the write thread, that delays every request.
 
 **Fix.** It checks for each element.
 
-**What remains.** Printing an array of two million times took up to 0.5 s without a yield. The search tried 12 to 40 combinations of arguments for each function.
+The search tried 12 to 40 combinations of arguments for each function. A second one tried 74 calls with the worst cases of patterns, containment, text search and hashes.
+Both found one other stall, of up to 1.3 s on an overloaded machine: the text or JSON of a large array of times. Its format depends on the session, so it did not run in a job. Such a job now gets a copy of the settings.
 
-**Test.** `test_shuffle_of_a_large_array_yields`.
+**What remains.** An array in a result row is printed without a yield.
+
+**Tests.** `test_shuffle_of_a_large_array_yields` and `test_printing_of_a_large_array_in_the_session_zone_yields`.

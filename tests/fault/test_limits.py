@@ -287,6 +287,20 @@ def test_shuffle_of_a_large_array_yields(stable_cluster):
     assert future.result() == 2_000_000
 
 
+@pytest.mark.parametrize("expression", ["{}::text", "array_to_json({})::text"])
+def test_printing_of_a_large_array_in_the_session_zone_yields(stable_cluster, expression):
+    cluster = stable_cluster(workers=1)
+    connection, other_connection = cluster.open_connection(), cluster.open_connection()
+    connection.execute("SET TIME ZONE 'Asia/Dubai'")
+    start_time = time.monotonic()
+    times = "array_fill(timestamptz '2030-01-01 00:00+00', ARRAY[2000000])"
+    query = f"SELECT right({expression.format(times)}, 30)"
+    future = start_call(query_value, connection, query)
+    stall_s = measure_longest_stall(other_connection, future)
+    assert stall_s < (time.monotonic() - start_time) / 2
+    assert "04:00:00+04" in future.result()
+
+
 EMPTY_GROUPS = "(?:(?:(?:" + "(?:)" * 100 + "){255}){255}){255}"
 STAR_ERROR = (OUT_OF_MEMORY, "stars and whole rows")
 SCANNER_ERROR = ("54001", "adjacent operators or comments")

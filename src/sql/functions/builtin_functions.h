@@ -58,6 +58,10 @@ Value cast_array_elements(Arguments arguments, const CallContext& context);
 
 // Returns the argument at `index` with names in place of the reg* fields of its records.
 Value get_printable_argument(Arguments arguments, std::size_t index, const CallContext& context);
+using ValuePrinter = void (*)(std::string& output, TypeId, const Value&, const FormatSettings&);
+// Returns what `print` appends for that value. It runs in a job for a large list. May suspend.
+std::string print_argument(ValuePrinter print, Arguments arguments, std::size_t index,
+                           const CallContext& context);
 // Returns the argument at `index`, which is not NULL, in its text output format.
 std::string format_argument(Arguments arguments, std::size_t index, const CallContext& context);
 // Like format_argument, but as a cast to text: a bool is a word and char(n) loses its padding.

@@ -2,6 +2,7 @@
 #include <cmath>
 #include <map>
 
+#include "common/background_job.h"
 #include "sql/catalog/oid_input.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
@@ -208,10 +209,29 @@ Value get_printable_argument(Arguments arguments, std::size_t index, const CallC
   return get_function_registry().name_object_ids(type, arguments[index], *context.execution).second;
 }
 
+std::string print_argument(ValuePrinter print, Arguments arguments, std::size_t index,
+                           const CallContext& context) {
+  Value value = get_printable_argument(arguments, index, context);
+  const TypeId type = context.argument_types[index];
+  std::string text;
+  if (context.execution == nullptr || value.get_kind() != Value::Kind::kList ||
+      value.get_heap_size() < Value::kLargeSize) {
+    print(text, type, value, context.get_format_settings());
+    return text;
+  }
+  return compute_in_background(
+      context.execution->access.get_scheduler(),
+      [print, type, value = std::move(value),
+       settings = context.get_format_settings()](const auto& /*is_abandoned*/) {
+        std::string job_text;
+        print(job_text, type, value, settings);
+        return job_text;
+      },
+      [&] { context.check_interrupts(); });
+}
+
 std::string format_argument(Arguments arguments, std::size_t index, const CallContext& context) {
-  return format_text_value(context.argument_types[index],
-                           get_printable_argument(arguments, index, context),
-                           context.get_format_settings());
+  return print_argument(append_text_value, arguments, index, context);
 }
 
 std::string cast_argument_to_text(Arguments arguments, std::size_t index,

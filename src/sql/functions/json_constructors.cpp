@@ -61,8 +61,7 @@ void append_as_json(std::string& output, TypeId type, const Value& value,
 
 void append_argument(std::string& output, Arguments arguments, std::size_t index,
                      const CallContext& context) {
-  append_as_json(output, context.argument_types[index],
-                 get_printable_argument(arguments, index, context), context.get_format_settings());
+  output += print_argument(append_as_json, arguments, index, context);
 }
 
 std::string format_key(Arguments arguments, std::size_t index, const CallContext& context) {
