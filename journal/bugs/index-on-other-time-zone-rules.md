@@ -15,3 +15,11 @@ would rebuild indexes whose zone has not changed.
 rebuilt once. If the new rules give a unique index duplicates, writes to its table fail, with a hint, until the index is dropped.
 
 **Test.** `test_index_is_rebuilt_by_a_primary_with_other_zone_rules`.
+
+**What remains.** The rebuild waits for the table's open writers, so two of them deadlock at their next write. `test_open_writers_continue_with_an_outdated_index` is expected to fail. None of these options was built:
+
+| option | why not |
+|---|---|
+| An open writer skips the rebuild | A unique index would miss duplicates, and a later primary with the old rules would trust entries of both. |
+| Rebuild as `CREATE INDEX CONCURRENTLY` does | Both writers need the result, so it must commit outside their transactions, and no such task exists. |
+| Mirror the zone files, and switch when the old writers have ended | Probably right. It needs two sets of rules in one process, chosen by the index's version. |

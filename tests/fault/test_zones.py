@@ -4,8 +4,9 @@ import os
 import signal
 import time
 
+import pytest
 from holdfast_tools.cluster import wait_until
-from node_tools import list_all_nodes
+from node_tools import kill_nodes, list_all_nodes
 from recovery_tools import power_off, run_command
 
 PAIR_COUNT = 6
@@ -56,3 +57,17 @@ def test_status_reports_a_machine_and_a_zone_on_which_the_fleet_depends(create_c
         "pair1: the loss of zone a would leave no quorum",
     ]
     wait_until(lambda: all(note in run_command(cluster, "status") for note in notes))
+
+
+@pytest.mark.xfail(raises=TimeoutError, reason="one of three voters is no quorum")
+def test_pair_whose_only_possible_arbiter_is_a_primary_survives_all_primaries(create_cluster):
+    cluster = create_cluster(pairs=2, spares=0, buffer_pool="16MB")
+    configure_nodes(cluster, lambda name: {"machine": "shared"} if name.endswith("node2") else {})
+    for arbiter in cluster.list_arbiters():
+        kill_nodes(cluster, [arbiter])
+        run_command(cluster, "pool", "remove", arbiter.name)
+        run_command(cluster, "status", "--wait", "30s")
+    run_command(cluster, "switchover", "--from-machine", "shared")
+    standby = cluster.find_node("standby")
+    kill_nodes(cluster, [cluster.find_node("primary", index) for index in range(2)])
+    wait_until(lambda: standby.fetch_status()["role"] == "primary", timeout_s=3)
