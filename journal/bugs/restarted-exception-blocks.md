@@ -14,7 +14,7 @@ numbers, so blocks release as usual.
 
 Another tester (a model) showed that a restart without any conflict thus kept the locks of every failed block until its transaction ended, so `SKIP LOCKED` missed
 a free row. A handler now starts a lock group of its own, and such a block releases the range of its own groups. It keeps them only if the earlier attempt has
-locks both in and after that range, which takes another path. Whoever requests a key that such a block has written, before the statement ends, still waits for the transaction.
+locks both in and after that range, which takes another path. Whoever requested a key that such a block had written waited for the transaction. The end of the statement now [releases it](restarted-routine-takes-new-snapshots.md#when-the-replay-ends).
 Giving the restart lower numbers, and releasing all inherited groups at its end, was rejected: it would request each contended lock again, and lose its queue entry.
 
 **Tests.** `RestartedRoutineTest` and `tests/fault/test_restarted_handlers.py`.

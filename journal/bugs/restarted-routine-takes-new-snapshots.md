@@ -27,6 +27,23 @@ The same tester showed that entries were dropped after 8,192 queries without a l
 **Cost.** At READ COMMITTED each row lock is hashed, and a nested statement that runs before a lock or a write adds 32 bytes to the stream, which count twice
 toward `transaction_memory_limit`. Not measured.
 
-**What remains.** The replay ends at another path, at such a read, at DDL or `LOCK`, in a block that has locked rows and fails again, and after 2^18 entries. The triggers of a `COPY` have none.
+## When the replay ends
 
-**Tests.** `RestartedRoutineTest`, and `tests/fault/test_restarted_handlers.py`, in which a routine that reads the clock is expected to fail.
+It ends at another path, at such a read, at DDL or `LOCK`, in a block that has locked rows and fails again, and after 2^18 entries. The triggers of a `COPY` have none. Each of these still gave 40P01.
+
+The new snapshots are correct. The harm comes from the earlier attempt's later locks, which the restart holds while it requests earlier ones. So a statement's routines now have a lock group of their own,
+and a restart notes each key that it locks or writes (`LockClaims`). A deadlock through a restart first makes it release the other keys of those groups, which leaves it where a first attempt would be. So does the end of its statement.
+
+| option | why not |
+|---|---|
+| Replay the clock, sequences and system views | Each source needs its own log, and a value from before a lock can be stale under it. |
+| Release at the restart's first new wait | Waiters would get locks that the statement is about to use, also where no deadlock follows. |
+| Run the statement again after its 40P01 | The victim may be the other transaction. |
+| Tell the step's locks by their position in their group | An image round reorders them. |
+
+**Cost.** Outside SERIALIZABLE, a statement that calls a volatile routine on the write thread or from its top level starts a lock group, and changes a mirrored counter. Not measured.
+
+**What remains.** Nothing is released if the statement has over 131,072 locks or has made 524,288 requests and writes. Table locks stay. A routine that has released an advisory lock, and then loses its snapshots, gets 40001,
+because it would read what the lock's next holder has written.
+
+**Tests.** `RestartedRoutineTest`, and `tests/fault/test_restarted_handlers.py`, in which a routine that reads the clock under an advisory lock is expected to fail.

@@ -56,6 +56,7 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
     DataAccess& access = scope_.access_;
     Session& session = scope_.session_;
     session.handle->forget_locks();
+    if (claims_ != nullptr) claims_->roll_back_to(claim_count_);
     // A restart tells the later locks from those of this block by their numbers.
     const std::optional<SavepointNumber> next_number = scope_.start_block_lock_group();
     if (session.distribution) session.distribution->roll_back_operations(operation_mark_);
@@ -113,6 +114,8 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
   bool is_read_only_ = scope_.context_.is_read_only;
   WriteId first_write_id_;
   SnapshotLog::Position log_position_ = scope_.session_.handle->get_snapshot_log().get_position();
+  LockClaims* claims_ = scope_.session_.handle->find_lock_claims();
+  std::size_t claim_count_ = claims_ != nullptr ? claims_->get_count() : 0;
   std::size_t operation_mark_ = 0;
   SavepointNumber first_released_number_{UINT64_MAX};
   std::unique_ptr<Settings> settings_;
@@ -121,8 +124,9 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
 
 std::optional<SavepointNumber> StatementScope::start_lock_group() {
   if (session_.transaction->keeps_every_lock()) return std::nullopt;
-  const SavepointNumber number = session_.transaction->get_savepoint_number(
-      session_.counters->savepoint_count + ++subtransaction_count_);
+  const std::uint64_t serial = session_.counters->savepoint_count + ++subtransaction_count_;
+  session_.attempt.record_lock_group(serial);
+  const SavepointNumber number = session_.transaction->get_savepoint_number(serial);
   access_.get_locks().set_savepoint_number(number);
   return number;
 }

@@ -46,6 +46,13 @@ class SettingScope {
   std::vector<std::pair<std::string, std::optional<std::string>>> replaced_values_;
 };
 
+// Lets a restart tell the locks of a statement's routines from those of earlier statements.
+void start_lock_group(const sql::RoutineDefinition& routine, ExecutionContext& context) {
+  if (routine.volatility != sql::Volatility::kVolatile) return;
+  context.access.get_locks().start_routine_group(
+      [&] { return context.session.start_lock_group(); });
+}
+
 // The names of a body mean what they meant for the statements of `context`, unless its definition,
 // which `definition_read_set` covers, is newer than their snapshot.
 ReadMode choose_name_mode(const sql::CatalogReadSet& definition_read_set,
@@ -152,6 +159,7 @@ Value RoutineRuntime::call_routine(sql::ObjectId routine_id, sql::Arguments argu
                                sql::get_kind_name(definition.kind), definition.name);
   }
   if (definition.is_strict && std::ranges::any_of(arguments, &Value::is_null)) return {};
+  start_lock_group(definition, context);
   const SettingScope settings(definition, context.session);
   Interpreter interpreter(*this, routine, context);
   interpreter.set_arguments(arguments);
@@ -167,6 +175,7 @@ Value RoutineRuntime::call_trigger(const sql::TriggerCall& call, ExecutionContex
   }
   const CompiledPtr routine =
       get_compiled_routine(trigger.routine_id, {.trigger_table_id = call.table.id}, context);
+  start_lock_group(*routine->definition, context);
   const SettingScope settings(*routine->definition, context.session);
   Interpreter interpreter(*this, routine, context);
   interpreter.get_context().trigger = &call;
@@ -206,6 +215,7 @@ void RoutineRuntime::run_block(std::string_view body, ExecutionContext& context)
                              .language = sql::RoutineLanguage::kPlpgsql,
                              .result_type = TypeId::kVoid,
                              .body = std::string(body)});
+  start_lock_group(*definition, context);
   Interpreter(*this, compile_as_callee(definition, {}, context), context).run_program();
 }
 
@@ -213,6 +223,7 @@ Value RoutineRuntime::resume_call(std::string_view suspended_call,
                                   sql::LoopRowsFinder find_loop_rows, ExecutionContext& context) {
   const ScopedAssignment allow_end(context.can_end_transaction, true);
   SuspendedCall call = decode_suspended_call(suspended_call, find_loop_rows, context);
+  start_lock_group(*call.definition, context);
   return Interpreter(*this,
                      compile_as_callee(call.definition,
                                        {.argument_types = call.argument_types,

@@ -45,6 +45,7 @@ void StatementAttempt::resume_attempt(absl::FunctionRef<bool()> has_stored_outco
         manager.versions.get_table().sum_reserved_size(session_.id, first_write_id);
   });
   is_resumed_ = true;
+  if (!is_committing) session_.handle->start_lock_claims();
   session_.progress.edit().restarted_write_size = restarted_write_size;
   if (!is_committing) account_for_takeover(is_waiting);
   get_effects().start_replay(std::move(effect_log));
@@ -52,6 +53,8 @@ void StatementAttempt::resume_attempt(absl::FunctionRef<bool()> has_stored_outco
 
 void StatementAttempt::finish_attempt() {
   if (effects_) effects_->store_lock_counts();
+  if (session_.counters->savepoint_count < last_group_serial_)
+    session_.counters.edit().savepoint_count = last_group_serial_;
   // An earlier attempt may have taken locks that this one has not.
   if (is_resumed_) release_uncounted_advisory_locks();
   // It may also hold locks under the numbers of subtransactions that this one has not started. No
@@ -73,6 +76,7 @@ void StatementAttempt::finish_attempt() {
 
 void StatementAttempt::discard_attempt() {
   is_resumed_ = false;
+  last_group_serial_ = 0;
   inherited_snapshot_sequence_.reset();
   inherited_lock_numbers_ = std::vector<SavepointNumber>();
   effects_.reset();

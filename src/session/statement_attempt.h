@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -16,6 +17,7 @@ namespace holdfast {
 // | of an earlier attempt | in the next one                       | mirrored in     |
 // |-----------------------|---------------------------------------|-----------------|
 // | Writes                | Undone, but their keys stay locked    | RequestProgress |
+// | Locks                 | Kept; see txn/lock_claims.h           | LockState       |
 // | Timeouts              | They continue                         | RequestProgress |
 // | Snapshot              | Restored, if locks depend on it       | AttemptTable    |
 // | Snapshots of routines | Replayed; see txn/snapshot_log.h      | AttemptTable    |
@@ -40,6 +42,12 @@ class StatementAttempt {
   // at least `first_number` and below `end_number`.
   [[nodiscard]] bool has_inherited_locks(SavepointNumber first_number,
                                          SavepointNumber end_number) const;
+
+  // Keeps later steps from using the savepoint number of `serial`, which is in terms of
+  // SessionCounters::savepoint_count.
+  void record_lock_group(std::uint64_t serial) {
+    last_group_serial_ = std::max(last_group_serial_, serial);
+  }
 
   [[nodiscard]] AttemptEffects& get_effects();
   // Throws 40001 if the statement has ended without an effect that an earlier attempt has had.
@@ -83,6 +91,7 @@ class StatementAttempt {
 
   Session& session_;
   bool is_resumed_ = false;
+  std::uint64_t last_group_serial_ = 0;
   std::optional<CommitSequence> inherited_snapshot_sequence_;
   std::vector<SavepointNumber> inherited_lock_numbers_;  // Ascending.
   std::unique_ptr<AttemptEffects> effects_;              // Most steps have none.

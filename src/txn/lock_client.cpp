@@ -1,5 +1,7 @@
 #include "txn/lock_client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "txn/transaction_handle.h"
 
 namespace holdfast {
@@ -9,8 +11,10 @@ bool LockClient::request_lock(const LockRequest& request, WaitPolicy policy, Wri
                               const Function& take_lock) {
   TransactionHandle* handle = task_.find_session_handle();
   const auto log_request = [&] {
-    if (handle != nullptr && request.scope == LockScope::kTransaction)
-      handle->get_snapshot_log().add_lock(request);
+    if (handle == nullptr || request.scope != LockScope::kTransaction) return;
+    handle->get_snapshot_log().add_lock(request);
+    if (LockClaims* claims = handle->find_lock_claims())
+      claims->add_key(request.space, request.target.begin);
   };
   if (policy == WaitPolicy::kWait) log_request();  // Also if the wait fails.
   if (!submit_request(request, policy, writer_wait, take_lock)) return false;
@@ -157,11 +161,37 @@ bool LockClient::has_inserted_key(TreeId tree_id, std::string_view key) {
   return is_written;
 }
 
+void LockClient::start_routine_group(
+    absl::FunctionRef<std::optional<SavepointNumber>()> start_group) {
+  TransactionHandle* handle = task_.find_session_handle();
+  if (handle == nullptr || task_.find_write_list() != nullptr ||
+      std::exchange(has_routine_group_, true))
+    return;
+  const std::optional<SavepointNumber> number = start_group();
+  LockClaims* claims = handle->find_lock_claims();
+  if (number && claims != nullptr) claims->add_routine_group(*number);
+}
+
 bool LockClient::acquire_lock(const LockRequest& request, WaitPolicy policy,
                               std::optional<Ticket> earlier_ticket) {
-  if (TransactionHandle* handle = task_.find_session_handle();
-      handle != nullptr && request.space != kTableLockSpace)
-    handle->get_snapshot_log().mirror_entries(task_.get_manager().attempts, task_.get_session_id());
+  TransactionManager& manager = task_.get_manager();
+  const SessionId session_id = task_.get_session_id();
+  TransactionHandle* handle = task_.find_session_handle();
+  if (handle != nullptr && request.space != kTableLockSpace)
+    handle->get_snapshot_log().mirror_entries(manager.attempts, session_id);
+  const LockClaims* claims = handle != nullptr ? handle->find_lock_claims() : nullptr;
+  const bool has_handler = claims != nullptr && claims->can_release_locks();
+  if (has_handler) {
+    manager.locks.set_deadlock_handler(session_id, [&] {
+      // The remaining entries are valid only under the locks that are released now.
+      handle->get_snapshot_log().end_replay();
+      handle->get_snapshot_log().mirror_entries(manager.attempts, session_id);
+      claims->release_unclaimed_locks(manager, session_id);
+    });
+  }
+  const absl::Cleanup remove_handler = [&] {
+    if (has_handler) manager.locks.set_deadlock_handler(session_id, nullptr);
+  };
   const bool had_met_conflict = std::exchange(has_met_conflict_, true);  // A deadlock throws.
   const LockResult result = task_.get_manager().locks.acquire_lock(
       task_.get_session_id(), request, policy, task_.get_interrupts().get_signal(), earlier_ticket);

@@ -115,6 +115,9 @@ class LockClient {
   [[nodiscard]] bool may_have_index_marks() const;
   [[nodiscard]] SavepointNumber get_savepoint_number() const { return savepoint_number_; }
   void set_savepoint_number(SavepointNumber number) { savepoint_number_ = number; }
+  // Precedes a volatile routine. The first call outside a write list runs `start_group`, which
+  // gives later locks a new savepoint number. See lock_claims.h. Never suspends.
+  void start_routine_group(absl::FunctionRef<std::optional<SavepointNumber>()> start_group);
   // See LockTable::find_blockers().
   [[nodiscard]] std::vector<SessionId> find_blockers(SessionId session_id) {
     return task_.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
@@ -199,6 +202,7 @@ class LockClient {
   SavepointNumber savepoint_number_;
   std::uint64_t lock_wait_count_ = 0;
   bool has_skipped_claim_ = false;
+  bool has_routine_group_ = false;
   std::unique_ptr<UnqueuedWait> unqueued_wait_;
 };
 

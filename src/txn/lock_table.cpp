@@ -248,9 +248,32 @@ bool LockTable::resolve_cycles(SessionId session_id) {
   return false;
 }
 
+void LockTable::set_deadlock_handler(SessionId session_id, std::function<void()> release) {
+  if (release) {
+    deadlock_handlers_[session_id] = std::move(release);
+  } else {
+    deadlock_handlers_.erase(session_id);
+  }
+}
+
+bool LockTable::run_deadlock_handler(const WaitPath& cycle) {
+  const auto edge = std::ranges::find_if(cycle, [this](const WaitEdge& candidate) {
+    return deadlock_handlers_.contains(candidate.waiter_id);
+  });
+  if (edge == cycle.end()) return false;
+  deadlock_handlers_.extract(edge->waiter_id).mapped()();
+  // A wait for a written entry ends only when its waiter is reconsidered, which may be deferred.
+  for (const WaitEdge& other : cycle) {
+    Waiter* waiter = state_.find_waiter(other.waiter_id);
+    if (waiter != nullptr && waiter->grant_signal != nullptr) reconsider_waiter(*waiter);
+  }
+  return true;
+}
+
 void LockTable::break_cycle(WaitPath cycle) {
   const auto queue_edge = std::ranges::find_if(cycle, &WaitEdge::is_queue_order);
   if (queue_edge == cycle.end()) {
+    if (run_deadlock_handler(cycle)) return;
     const auto map_change = std::ranges::find_if(cycle, [this](const WaitEdge& edge) {
       return is_changing_shard_map(state_, edge.waiter_id);
     });
@@ -295,6 +318,32 @@ void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber 
       locks->transaction_locks.rbegin()->first >= first_number) {
     emit_removal({session_id, ReleaseTransactionLocksRecord{first_number, end_number}});
   }
+}
+
+// A group is released as a whole, so its other locks are granted again before any waiter runs.
+void LockTable::release_transaction_locks_if(
+    SessionId session_id, SavepointNumber first_number, std::size_t max_lock_count,
+    absl::FunctionRef<bool(const LockRequest&)> should_release) {
+  const SessionLocks* locks = state_.find_session(session_id);
+  if (locks == nullptr || has_provisional_lock(state_, session_id)) return;
+  std::vector<std::string> kept_requests;
+  std::size_t lock_count = 0;
+  const LockGroups& groups = locks->transaction_locks;
+  for (auto entry = groups.lower_bound(first_number); entry != groups.end(); ++entry) {
+    lock_count += entry->second.lock_count;
+    if (lock_count > max_lock_count) return;
+    RecordLog<LockRequest>::Cursor cursor;
+    while (const std::optional<LockRequest> lock =
+               entry->second.group->requests.read_record(cursor)) {
+      if (!should_release(*lock)) kept_requests.push_back(encode_value(*lock));
+    }
+  }
+  if (kept_requests.size() == lock_count) return;
+  apply_removal(session_id, [&] {
+    emit_record({session_id, ReleaseTransactionLocksRecord{first_number}});
+    for (const std::string& bytes : kept_requests)
+      emit_record({session_id, GrantRecord{decode_value<LockRequest>(bytes)}});
+  });
 }
 
 void LockTable::release_advisory_lock(SessionId session_id, std::string_view key, LockMode mode) {

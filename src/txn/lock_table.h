@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "common/digest.h"
@@ -65,6 +66,10 @@ class LockTable {
   void release_turn(SessionId session_id);
   void release_transaction_locks(SessionId session_id, SavepointNumber first_number = {},
                                  std::optional<SavepointNumber> end_number = {});
+  // Has no effect if the groups from `first_number` on have more than `max_lock_count` locks.
+  void release_transaction_locks_if(SessionId session_id, SavepointNumber first_number,
+                                    std::size_t max_lock_count,
+                                    absl::FunctionRef<bool(const LockRequest&)> should_release);
   // These two apply to the advisory locks in session scope.
   void release_advisory_lock(SessionId session_id, std::string_view key, LockMode mode);
   void release_advisory_locks_if(SessionId session_id,
@@ -80,6 +85,9 @@ class LockTable {
   // kTransactionLockSpace.
   void wake_waiters(SessionId session_id, TreeId space);
 
+  // Before a cycle through the session fails a request, `release` runs once, and may release locks
+  // of the session. Null removes it.
+  void set_deadlock_handler(SessionId session_id, std::function<void()> release);
   // Lets a waiter on `cycle` pass its queue, or if none can, fails the first one, which must be
   // active. Of a cycle across pairs, `cycle` has one wait.
   void break_cycle(WaitPath cycle);
@@ -122,10 +130,13 @@ class LockTable {
   void defer_waiters_after_cleanups(Scheduler& scheduler);
   // Breaks the cycles through the session that one step can find. Returns whether none remains.
   bool resolve_cycles(SessionId session_id);
+  // Returns whether a waiter on `cycle` had a handler. The cycle may have remained.
+  bool run_deadlock_handler(const WaitPath& cycle);
 
   LockState state_;
   RecordWriter* writer_ = nullptr;
   RelationFinder find_relation_;
+  absl::flat_hash_map<SessionId, std::function<void()>> deadlock_handlers_;
   WaiterList deferred_waiters_;
   WaiterList cleanup_waiters_;  // They are deferred once the released locks have left the index.
   Signal waiter_deferred_;

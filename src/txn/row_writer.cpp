@@ -124,6 +124,7 @@ InsertResult RowWriter::write_entry(WriteKind kind, TreeId tree_id, std::string_
     write_fragments(task_.get_manager(), task_.get_interrupts(), record);
   TransactionHandle* handle = task_.find_session_handle();
   if (handle == nullptr) return wait_and_write(kind, record, use);
+  if (LockClaims* claims = handle->find_lock_claims()) claims->add_key(tree_id, key);
   SnapshotLog& log = handle->get_snapshot_log();
   log.mirror_entries(task_.get_manager().attempts, task_.get_session_id());
   const InsertResult result = wait_and_write(kind, record, use);

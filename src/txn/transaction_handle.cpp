@@ -122,11 +122,14 @@ void TransactionHandle::post_effect(
 
 void TransactionHandle::finish_step(bool keeps_reservations) {
   snapshot_log_ = {};
-  if (get_summary().has_step_state) {
+  std::unique_ptr<LockClaims> claims = std::move(lock_claims_);
+  if (claims && !claims->can_release_locks()) claims.reset();
+  if (get_summary().has_step_state || claims) {
     summary_.has_step_state = false;
-    post_effect([=](TransactionManager& manager, SessionId session_id) {
+    post_effect([=, claims = std::move(claims)](TransactionManager& manager, SessionId session_id) {
       manager.finish_step(session_id);
       if (keeps_reservations) return;
+      if (claims) return claims->release_unclaimed_locks(manager, session_id);
       manager.versions.roll_back_writes(session_id, manager.versions.get_next_write_id());
     });
   }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
+#include "txn/lock_claims.h"
 #include "txn/snapshot_log.h"
 #include "txn/worker_link.h"
 
@@ -60,6 +62,9 @@ class TransactionHandle {
 
   // That of the unfinished step. A call to the write thread may use it too.
   [[nodiscard]] SnapshotLog& get_snapshot_log() { return snapshot_log_; }
+  // These two likewise. Only a restart has claims. finish_step() releases its unclaimed locks.
+  void start_lock_claims() { lock_claims_ = std::make_unique<LockClaims>(); }
+  [[nodiscard]] LockClaims* find_lock_claims() const { return lock_claims_.get(); }
 
   [[nodiscard]] TransactionSummary get_summary() const {
     return link_.has_thread() ? summary_ : summarize_transaction(link_.get_manager(), session_id_);
@@ -84,6 +89,7 @@ class TransactionHandle {
   std::uint64_t last_effect_number_ = 0;
   std::string remembered_locks_;
   SnapshotLog snapshot_log_;
+  std::unique_ptr<LockClaims> lock_claims_;
 };
 
 }  // namespace holdfast

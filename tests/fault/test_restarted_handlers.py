@@ -80,18 +80,7 @@ def test_deadlock_handler_releases_the_locks_of_its_block(cluster):
     call.result(timeout=20)
 
 
-@pytest.mark.parametrize(
-    "value",
-    [
-        "now()",
-        pytest.param(
-            "clock_timestamp()",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, reason="a read of the clock ends the replay of snapshots"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("value", ["now()", "clock_timestamp()"])
 def test_routine_that_locks_in_order_meets_no_deadlock(cluster, value):
     holder, first, second = open_connections(cluster, 3)
     statement = f"DO 'BEGIN PERFORM {value}; PERFORM FROM seats ORDER BY id FOR UPDATE; END'"
@@ -104,14 +93,51 @@ def test_routine_that_locks_in_order_meets_no_deadlock(cluster, value):
     assert [call.exception(timeout=30) for call in calls] == [None, None]
 
 
-def test_routine_that_has_released_an_advisory_lock_continues(cluster):
+def test_trigger_of_copy_that_locks_in_order_meets_no_deadlock(cluster):
+    holder, loader, other = open_connections(cluster, 3)
+    holder.execute(
+        """CREATE TABLE sales (id int);
+        CREATE FUNCTION check_sale() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN PERFORM FROM seats ORDER BY id FOR UPDATE; RETURN NEW; END';
+        CREATE TRIGGER sale BEFORE INSERT ON sales FOR EACH ROW EXECUTE FUNCTION check_sale()"""
+    )
+
+    def copy_sale():
+        with loader.cursor().copy("COPY sales FROM STDIN") as copy:
+            copy.write_row([1])
+
+    holder.execute("BEGIN; SELECT FROM seats WHERE id = 2 FOR UPDATE")
+    calls = [start_call(copy_sale)]
+    cluster.wait_for_lock_waiters(1)
+    other.execute("INSERT INTO seats VALUES (0)")
+    calls.append(start_waiter(cluster, other, "SELECT FROM seats ORDER BY id FOR UPDATE", 2))
+    replace_primary(cluster)
+    holder.execute("COMMIT")
+    assert [call.exception(timeout=30) for call in calls] == [None, None]
+    assert query_column(holder, "SELECT id FROM sales") == [1]
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "now()",
+        pytest.param(
+            "clock_timestamp()",
+            marks=pytest.mark.xfail(
+                raises=errors.SerializationFailure, reason="the clock is not replayed"
+            ),
+        ),
+    ],
+)
+def test_routine_that_has_released_an_advisory_lock_continues(cluster, value):
     holder, caller, other = open_connections(cluster, 3)
     holder.execute("BEGIN; SELECT FROM seats WHERE id = 1 FOR UPDATE")
     call = start_waiter(
         cluster,
         caller,
-        """DO $$ BEGIN
-            PERFORM pg_advisory_lock(1); PERFORM pg_advisory_unlock(1);
+        f"""DO $$ BEGIN
+            PERFORM pg_advisory_lock(1); PERFORM {value}; PERFORM FROM seats;
+            PERFORM pg_advisory_unlock(1);
             UPDATE seats SET holder = 'caller' WHERE id = 1;
         END $$""",
         1,

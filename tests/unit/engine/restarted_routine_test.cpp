@@ -235,6 +235,89 @@ TEST_P(RestartedRoutineTest, SeesTheCommitsBeforeItsReadOfUnversionedState) {
   }
 }
 
+TEST_P(RestartedRoutineTest, MeetsNoDeadlockWithNewSnapshots) {
+  for (const std::string statement :
+       {"PERFORM clock_timestamp();", "n := nextval('bookings_id_seq');", "PERFORM FROM pg_locks;",
+        "LOCK shows IN SHARE MODE;", "CREATE TEMP TABLE notes (id int) ON COMMIT DROP;",
+        "BEGIN PERFORM FROM shows FOR UPDATE; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END;"}) {
+    SCOPED_TRACE(statement);
+    holder.run_query("DELETE FROM seats WHERE id = 0");
+    expect_no_deadlock(make_block(statement + kLockSeats));
+  }
+}
+
+TEST_P(RestartedRoutineTest, MeetsNoDeadlockThroughTheRowsThatItHadWritten) {
+  expect_no_deadlock(
+      make_block("PERFORM clock_timestamp(); FOR seat IN SELECT id FROM seats ORDER BY id LOOP"
+                 "  UPDATE seats SET fare = fare + 1 WHERE id = seat; END LOOP;"));
+  EXPECT_EQ(holder.run_query("SELECT sum(fare) AS v FROM seats"), "T:v|D:4|C:SELECT 1|Z:I");
+}
+
+TEST_P(RestartedRoutineTest, MeetsNoDeadlockThroughTheKeysThatItHadInserted) {
+  start_waiting_statement(
+      make_block("IF NOT " + kIsFirst +
+                 " THEN INSERT INTO shows VALUES (5) ON CONFLICT DO NOTHING;"
+                 "END IF; INSERT INTO shows VALUES (6) ON CONFLICT DO NOTHING;" +
+                 kLockSeats));
+  ASSERT_EQ(other.run_query("INSERT INTO shows VALUES (5), (6)"), kWaiting);
+  expect_success(finish_after_takeovers());
+  expect_success(other.wait_for_result());
+}
+
+TEST_P(RestartedRoutineTest, CausesNoDeadlockOfALaterRequest) {
+  start_waiting_statement(make_block("PERFORM clock_timestamp();" + kLockSeats));
+  expect_success(other.run_query("INSERT INTO seats VALUES (0, 0)"));
+  expect_success(other.run_query("BEGIN; SELECT FROM seats WHERE id = 0 FOR UPDATE"));
+  pair.take_over();
+  ASSERT_EQ(caller.wait_for_result(), kWaiting);
+  expect_success(other.run_query("SELECT FROM seats WHERE id = 1 FOR UPDATE; COMMIT"));
+  expect_success(finish_after_takeovers());
+}
+
+TEST_P(RestartedRoutineTest, KeepsTheLocksOfEarlierStatementsAndItsOwnInADeadlock) {
+  expect_success(
+      caller.run_query("BEGIN;" + make_block("PERFORM FROM shows WHERE id = 1 FOR UPDATE;")));
+  start_waiting_statement(make_block(
+      "PERFORM FROM shows WHERE id = 2 FOR UPDATE; PERFORM clock_timestamp();" + kLockSeats));
+  expect_success(other.run_query("INSERT INTO seats VALUES (0, 0)"));
+  expect_success(other.run_query("BEGIN; SELECT FROM seats WHERE id = 0 FOR UPDATE"));
+  pair.take_over();
+  ASSERT_EQ(caller.wait_for_result(), kWaiting);
+  expect_success(other.run_query("SELECT FROM seats WHERE id = 1 FOR UPDATE"));
+  EXPECT_EQ(other.run_query("SELECT id FROM shows FOR UPDATE SKIP LOCKED"), "T:id|C:SELECT 0|Z:T");
+  EXPECT_EQ(other.run_query("SELECT FROM shows WHERE id = 2 FOR UPDATE"), "E:40P01|Z:E");
+  expect_success(finish_after_takeovers());
+  other.run_query("ROLLBACK");
+  EXPECT_EQ(other.run_query("SELECT id FROM shows FOR UPDATE SKIP LOCKED"), "T:id|C:SELECT 0|Z:I");
+  EXPECT_EQ(other.run_query("SELECT id FROM seats FOR UPDATE SKIP LOCKED"), "T:id|C:SELECT 0|Z:I");
+}
+
+TEST_P(RestartedRoutineTest, ReleasesTheKeyOfAFailedBlockWhenItEnds) {
+  caller.run_query("BEGIN");
+  start_waiting_statement(make_block(
+      "BEGIN INSERT INTO shows VALUES (9); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END;" +
+      kLockSeats));
+  pair.take_over();
+  ASSERT_EQ(caller.wait_for_result(), kWaiting);
+  std::string result = other.run_query("INSERT INTO shows VALUES (9)");
+  holder.run_query("COMMIT");
+  expect_success(caller.wait_for_result());
+  if (result == kWaiting) result = other.wait_for_result();
+  expect_success(result);
+  EXPECT_TRUE(pair.are_digests_equal());
+}
+
+TEST_P(RestartedRoutineTest, ReleasesTheRowsOfAPathThatItDoesNotRepeat) {
+  caller.run_query("BEGIN");
+  start_waiting_statement(make_block("IF " + kIsFirst +
+                                     " THEN PERFORM FROM shows WHERE id = 1 FOR UPDATE;"
+                                     "ELSE UPDATE shows SET id = id WHERE id = 2; END IF;" +
+                                     kLockSeats));
+  expect_success(finish_after_takeovers());
+  EXPECT_EQ(other.run_query("SELECT id FROM shows FOR UPDATE SKIP LOCKED"),
+            "T:id|D:1|C:SELECT 1|Z:I");
+}
+
 TEST_P(RestartedRoutineTest, ReleasesTheLocksOfABlockThatFailsWithoutAConflict) {
   const std::string sleep = "PERFORM pg_sleep(1.5);";
   const std::string lock_seat = "PERFORM FROM seats WHERE id = 3 FOR UPDATE;";
