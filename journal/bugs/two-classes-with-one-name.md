@@ -1,4 +1,3 @@
-<<<<<<< HEAD
 # A hash join crashed in a build without optimization
 
 **Found by** `test_database_moves_in_and_out`, on such a build.
@@ -8,17 +7,6 @@
 **Cause.** The executor and the distribution each defined `holdfast::sql::RowBatch`. The linker kept one copy of their implicit members, so the join used the other's move constructor.
 An optimized build inlined it.
 
-**Fix.** The executor's class is `JoinRowBatch`. A search for other such names found `StatementStatistics`, which the planner and `pg_stat_statements` both define.
+**Fix.** The executor's class is `JoinRowBatch`. A search for other such names found `StatementStatistics`, which the planner and `pg_stat_statements` both defined. That one failed to link, and the planner's is now `PlanningStatistics`.
 
 **Test.** The same, on a build without optimization.
-=======
-# Two classes had the name `sql::StatementStatistics`
-
-**Found by** a developer (a model), whose build with unoptimized objects failed to link.
-
-**Cause.** The planner's source of statistics and the statistics of executed statements had the same qualified name, so their destructors had one symbol. The optimized build inlines one of them, and so worked.
-
-**Fix.** The former is `PlanningStatistics`.
-
-**Test.** None. The same build then linked.
->>>>>>> 01530891 (Rename one of two classes with the same qualified name)
