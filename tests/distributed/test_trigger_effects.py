@@ -170,3 +170,12 @@ def test_deferred_trigger_of_a_vote_changes_the_session(database, connection, en
         fetch_owners(rival, database.keys[1:])
         assert not query_value(rival, "SELECT pg_try_advisory_xact_lock(5)")
     assert query_value(connection, "SELECT pg_advisory_unlock(5)")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the pairs run the trigger in parallel")
+def test_trigger_counts_all_rows_in_a_setting(database):
+    with database.open_connection() as connection:
+        count = "current_setting('app.count')::int + 1"
+        create_trigger(connection, f"PERFORM set_config('app.count', ({count})::text, false)")
+        connection.execute(f"SET app.count = 0; {KEYLESS_UPDATE}")
+        assert query_value(connection, "SHOW app.count") == "60"

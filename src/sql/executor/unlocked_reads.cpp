@@ -9,6 +9,7 @@
 
 #include "common/digest.h"
 #include "common/encoding.h"
+#include "sql/distribution/membership.h"
 
 namespace holdfast::sql {
 namespace {
@@ -126,13 +127,18 @@ void validate_unlocked_reads(std::span<const std::string_view> batches, bool has
                      [&](DataAccess& locking_access) { lock_ranges(batches, locking_access); });
   }
   std::uint64_t difference = 0;
+  bool has_passed_prepared_write = false;
   call_with_access(access, make_committed_view(std::nullopt), [&](DataAccess& view) {
     for (const std::string_view bytes : batches) {
       const auto batch = decode_value<Batch>(bytes);
       difference += batch.hash_sum - sum_entry_hashes(batch.ranges, view);
     }
+    has_passed_prepared_write = view.has_hidden_prepared_version() && read_membership(view);
   });
   if (difference != 0) throw_validation_failure();
+  // In a distributed database, its commit may already be visible on another pair.
+  if (has_passed_prepared_write && !has_writes)
+    validate_unlocked_reads(batches, /*has_writes=*/true, access);
 }
 
 }  // namespace holdfast::sql
