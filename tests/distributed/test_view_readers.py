@@ -6,7 +6,7 @@ from distributed_database import SEAT_COUNT, sell_seat
 from postgres_tools import query_value
 from psycopg import errors
 
-QUERY = "SELECT count(*) FROM free_seats"
+QUERY = "SELECT count(*) FROM later_seats"
 
 
 @pytest.fixture
@@ -14,11 +14,11 @@ def reader(database):
     with database.open_connection() as reader:
         reader.execute(
             """DROP ROLE IF EXISTS kiosk; CREATE ROLE kiosk;
-            CREATE VIEW free_seats AS SELECT service_id, seat FROM seats WHERE owner IS NULL;
-            GRANT SELECT ON free_seats TO kiosk; SET ROLE kiosk"""
+            CREATE VIEW later_seats AS SELECT service_id, seat FROM seats WHERE seat % 5 <> 1;
+            GRANT SELECT ON later_seats TO kiosk; SET ROLE kiosk"""
         )
         yield reader
-        reader.execute("RESET ROLE; DROP VIEW free_seats; DROP TABLE IF EXISTS scans")
+        reader.execute("RESET ROLE; DROP VIEW later_seats; DROP TABLE IF EXISTS scans")
 
 
 def test_reader_of_one_pair_commits_beside_an_open_writer(database, reader):
@@ -26,7 +26,7 @@ def test_reader_of_one_pair_commits_beside_an_open_writer(database, reader):
     with database.open_connection() as writer, writer.transaction():
         sell_seat(writer, key, "Ada")
         with reader.transaction():
-            assert query_value(reader, f"{QUERY} WHERE service_id = {key}") == 5
+            assert query_value(reader, f"{QUERY} WHERE service_id = {key}") == 4
 
 
 def test_reader_fails_beside_a_prepared_writer(database, reader):
@@ -45,4 +45,4 @@ def test_reader_fails_beside_a_prepared_writer(database, reader):
 def test_reader_of_all_pairs_commits_beside_an_open_writer(database, reader):
     with database.open_connection() as writer, writer.transaction():
         sell_seat(writer, database.keys[1], "Ada")
-        assert query_value(reader, QUERY) == SEAT_COUNT
+        assert query_value(reader, QUERY) == SEAT_COUNT * 4 // 5
