@@ -6,6 +6,7 @@
 #include "sql/catalog/publications.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/executor/evaluator.h"
+#include "sql/types/type_oid.h"
 #include "sql/types/user_type.h"
 #include "sql/types/value_errors.h"
 #include "sql/types/wire_format.h"
@@ -69,7 +70,7 @@ std::string make_relation_message(const sql::TableDefinition& relation,
     const sql::ColumnDefinition& column = relation.get_column(number);
     message.push_back(std::ranges::binary_search(identity, number) ? 1 : 0);
     postgres::append_string(message, column.name);
-    append_integers(message, to_integer(column.type_id), column.type_modifier);
+    append_integers(message, sql::get_type_oid(column.type_id), column.type_modifier);
   }
   return message;
 }

@@ -10,6 +10,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
 #include "sql/types/type_info.h"
+#include "sql/types/type_oid.h"
 #include "sql/types/wire_format.h"
 
 namespace holdfast {
@@ -76,7 +77,7 @@ void append_result_description(std::string& output, const sql::StatementDescript
     fields.push_back({.name = column.name,
                       .table_oid = column.table_oid,
                       .column_number = column.column_number,
-                      .type_oid = to_integer(column.type_id),
+                      .type_oid = sql::get_type_oid(column.type_id),
                       .type_size = sql::get_type_info(column.type_id).length,
                       .type_modifier = column.type_modifier,
                       .format = postgres::get_format(formats, fields.size())});

@@ -16,6 +16,7 @@
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
+#include "sql/types/type_oid.h"
 #include "sql/types/utf8.h"
 
 namespace holdfast {
@@ -87,7 +88,7 @@ void StatementBinder::handle_parse(const postgres::Parse& parse, StatementUse us
   sql::validate_utf8(parse.text);
   StatementSource source{.text = std::string(parse.text)};
   for (const std::uint32_t oid : parse.parameter_oids)
-    source.parameter_types.emplace_back(sql::TypeId{oid});
+    source.parameter_types.emplace_back(sql::get_type_by_oid(oid));
   reject_if_failed(get_statement(source));
   store_statement(std::string(parse.statement_name), std::move(source), use);
   postgres::append_message(session_.reply.get_output(), BackendType::kParseComplete);
@@ -349,7 +350,7 @@ void StatementBinder::handle_describe(const postgres::ObjectReference& object) {
   oids.reserve(source.parameter_types.size());
   for (const sql::TypeId type :
        source.reported_types.empty() ? source.parameter_types : source.reported_types)
-    oids.push_back(to_integer(type));
+    oids.push_back(sql::get_type_oid(type));
   postgres::append_parameter_description(output, oids);
   append_result_description(output, *description, {});
 }

@@ -3,26 +3,32 @@
 import asyncio
 
 import asyncpg
-import pytest
 
 
-def fetch_value(uri, query):
+def fetch_value(uri, query, *arguments):
     async def run_query():
         connection = await asyncpg.connect(uri)
         try:
-            return await connection.fetchval(query)
+            return await connection.fetchval(query, *arguments)
         finally:
             await connection.close()
 
     return asyncio.run(run_query())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=asyncpg.UnsupportedClientFeatureError, reason="citext has the OID 9000"
-)
-def test_reads_citext(cluster):
-    cluster.open_connection().execute("CREATE EXTENSION citext")
-    assert fetch_value(cluster.uri, "SELECT 'Ada'::citext") == "Ada"
+def test_reads_and_binds_citext(cluster):
+    cluster.open_connection().execute(
+        """CREATE EXTENSION citext;
+        CREATE TABLE users (name citext); INSERT INTO users VALUES ('Ada')"""
+    )
+    assert fetch_value(cluster.uri, "SELECT name FROM users WHERE name = $1", "ADA") == "Ada"
+    query = "SELECT array_agg(name) FROM users WHERE name = ANY ($1)"
+    assert fetch_value(cluster.uri, query, ["ada"]) == ["Ada"]
+    query = """SELECT ARRAY[atttypid, pg_typeof(name)::oid, 'citext'::regtype::oid] <@ ARRAY[t.oid]
+        AND format_type(t.oid, NULL) = 'citext' AND t.typarray::regtype::text = 'citext[]'
+        FROM users, pg_attribute, pg_type t
+        WHERE attrelid = 'users'::regclass AND attname = 'name' AND typname = 'citext'"""
+    assert fetch_value(cluster.uri, query) is True
 
 
 def test_reads_composite_values_with_domains(cluster):

@@ -7,6 +7,7 @@
 
 #include "common/fiber.h"
 #include "sql/resolved/row_types.h"
+#include "sql/types/type_oid.h"
 #include "sql/types/user_type.h"
 #include "sql/types/wire_format.h"
 
@@ -47,7 +48,7 @@ class DomainLabeler {
   void label_array() {
     const bool is_empty = read_integer() == 0;
     take_word();  // Whether it has a NULL.
-    const auto element_type = static_cast<TypeId>(read_integer());
+    const auto element_type = get_type_by_oid(read_integer());
     if (is_empty) return;
     const std::int32_t element_count = read_integer();
     take_word();  // The lower bound.
@@ -61,10 +62,10 @@ class DomainLabeler {
       fields = list_row_fields(RowType{get_definition_id(type)}, catalog_);
     for (std::size_t index = 0; index < field_count; ++index) {
       unsigned char* oid = take_word();
-      const auto field_type = static_cast<TypeId>(boost::endian::load_big_u32(oid));
+      const auto field_type = get_type_by_oid(boost::endian::load_big_u32(oid));
       if (fields.size() == field_count && fields[index].type_id == field_type) {
         boost::endian::store_big_u32(
-            oid, to_integer(get_declared_type(field_type, fields[index].domain_id)));
+            oid, get_type_oid(get_declared_type(field_type, fields[index].domain_id)));
       }
       label_sized_value(field_type);
     }

@@ -13,6 +13,7 @@
 #include "sql/types/record_input.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
+#include "sql/types/type_oid.h"
 #include "sql/types/value_errors.h"
 #include "sql/types/wire_format.h"
 
@@ -209,7 +210,7 @@ Value get_enum_bound(Arguments arguments, const CallContext& context) {
 }
 
 Value is_type_visible(Arguments arguments, const CallContext& context) {
-  const auto type = static_cast<TypeId>(arguments[0].get_integer());
+  const auto type = get_type_by_oid(arguments[0].get_integer());
   if (!is_user_type(type))
     return find_type_info(type) != nullptr ? Value::from_bool(true) : Value();
   CatalogReader catalog(*context.execution);

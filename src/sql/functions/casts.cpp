@@ -17,6 +17,7 @@
 #include "sql/types/json.h"
 #include "sql/types/numeric.h"
 #include "sql/types/type_info.h"
+#include "sql/types/type_oid.h"
 #include "sql/types/value_errors.h"
 #include "sql/types/wire_format.h"
 
@@ -79,13 +80,13 @@ std::int64_t parse_regtype(std::string_view text, const CallContext& context) {
   if (const auto oid = parse_oid_text(text)) return oid->get_integer();
   if (context.execution != nullptr) {
     CatalogReader catalog(*context.execution);
-    if (const auto type = parse_user_type_name(text, catalog)) return to_integer(*type);
+    if (const auto type = parse_user_type_name(text, catalog)) return get_type_oid(*type);
   }
   // A quoted name is a typname, never an SQL name such as `integer`.
   if (const auto names = parse_identifier_list(text, '.');
       names && text.ends_with('"') &&
       (names->size() == 1 || (names->size() == 2 && names->front() == "pg_catalog"))) {
-    return static_cast<std::int64_t>(get_type_by_name(names->back()));
+    return get_type_oid(get_type_by_name(names->back()));
   }
   std::string name = ascii::convert_to_lower(ascii::trim_spaces(text));
   if (name.starts_with("pg_catalog.")) name.erase(0, name.find('.') + 1);
@@ -99,7 +100,7 @@ std::int64_t parse_regtype(std::string_view text, const CallContext& context) {
   if (kAliases.contains(name)) name = kAliases.at(name);
   const auto info = std::ranges::find(get_all_types(), name, &TypeInfo::sql_name);
   const TypeId type = info == get_all_types().end() ? get_type_by_name(name) : info->id;
-  return static_cast<std::int64_t>(is_array ? get_array_type(type) : type);
+  return get_type_oid(is_array ? get_array_type(type) : type);
 }
 
 Value find_regtype(std::string_view text, const CallContext& context) {
@@ -113,7 +114,7 @@ Value find_regtype(std::string_view text, const CallContext& context) {
 }
 
 std::string format_regtype(std::int64_t oid, const CallContext& context) {
-  const auto type = static_cast<TypeId>(oid);
+  const auto type = get_type_by_oid(oid);
   if (is_user_type(type)) return find_user_type_name(type, context).value_or(std::to_string(oid));
   return oid == 0 || find_type_info(type) != nullptr ? format_type_name(type) : std::to_string(oid);
 }

@@ -12,6 +12,7 @@
 #include "sql/types/interval.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/type_info.h"
+#include "sql/types/type_oid.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -204,7 +205,7 @@ void add_process_functions(FunctionBuilder& builder) {
 
 Value format_type(const Value& oid, const Value& modifier, const CallContext& context) {
   if (oid.is_null()) return {};
-  const auto type = static_cast<TypeId>(oid.get_integer());
+  const auto type = get_type_by_oid(oid.get_integer());
   if (is_user_type(type)) {
     return Value::from_string(find_user_type_name(type, context).value_or("???"));
   }
@@ -256,7 +257,7 @@ void add_information_functions(FunctionBuilder& builder) {
       .is_strict = false;
   for (const TypeId type : {kAny, kUnknown}) {
     const auto get_type = [](const CallContext& context) {
-      return static_cast<std::int64_t>(context.argument_types[0]);
+      return std::int64_t{get_type_oid(context.argument_types[0])};
     };
     builder.add_function("pg_typeof", {type}, kRegtype, get_type, kStable).is_strict = false;
   }

@@ -6,6 +6,7 @@
 #include "sql/resolved/tree_walk.h"
 #include "sql/resolved/used_columns.h"
 #include "sql/types/type_info.h"
+#include "sql/types/type_oid.h"
 
 namespace holdfast::sql {
 namespace {
@@ -113,7 +114,7 @@ class DependencyCollector {
     } else if (type == TypeId::kRegnamespace) {
       dependencies_.schema_ids.insert(static_cast<ObjectId>(value.get_integer()));
     } else if (type == TypeId::kRegtype) {
-      dependencies_.add_type(static_cast<TypeId>(value.get_integer()));
+      dependencies_.add_type(get_type_by_oid(value.get_integer()));
     }
   }
 

@@ -76,7 +76,7 @@ void emit_table_dependencies(VirtualScan& scan, const TableDefinition& table) {
   }
 }
 
-ObjectAddress make_type_address(TypeId type) { return {"pg_type", ObjectId{to_integer(type)}}; }
+ObjectAddress make_type_address(TypeId type) { return {"pg_type", ObjectId{get_type_oid(type)}}; }
 ObjectAddress make_enum_address(ObjectId id) { return make_type_address(make_enum_type(id)); }
 
 ObjectAddress make_dependent_address(const TableDefinition& table, const DependencyEntry& entry) {

@@ -8,6 +8,7 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/system_catalog/routine_text.h"
 #include "sql/types/ascii.h"
+#include "sql/types/type_oid.h"
 
 namespace holdfast::sql {
 namespace {
@@ -37,7 +38,7 @@ std::vector<TypeId> parse_type_list(std::string_view text, ExecutionContext& exe
     const std::size_t size = find_separator(text, ',');
     const Value oid = get_function_registry().parse_object_name(TypeId::kRegtype,
                                                                 text.substr(0, size), execution);
-    types.push_back(static_cast<TypeId>(oid.get_integer()));
+    types.push_back(get_type_by_oid(oid.get_integer()));
     text.remove_prefix(std::min(size + 1, text.size()));
   }
   return types;

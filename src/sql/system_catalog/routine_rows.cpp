@@ -39,7 +39,7 @@ ParameterColumns describe_parameters(VirtualScan& scan, const RoutineDefinition&
   ParameterColumns columns;
   for (const RoutineParameter& parameter : routine.parameters) {
     const TypeId type = parameter.get_declared_type();
-    columns.types.push_back(Value::from_integer(to_integer(type)));
+    columns.types.push_back(Value::from_integer(get_type_oid(type)));
     if (is_input_mode(parameter.mode)) columns.input_types.push_back(columns.types.back());
     columns.modes.push_back(make_code(parameter.mode));
     columns.names.push_back(Value::from_string(parameter.name));

@@ -14,6 +14,7 @@ inline constexpr std::array kCollationOids = {100, 950, 951, 962, 811};
 
 #include "sql/catalog/virtual_tables.h"
 #include "sql/types/type_info.h"
+#include "sql/types/type_oid.h"
 
 namespace holdfast::sql {
 
@@ -26,6 +27,8 @@ struct VirtualField {
   template <std::integral Integer>
   VirtualField(std::string_view column_name, Integer number)
       : name(column_name), value(Value::from_integer(static_cast<std::int64_t>(number))) {}
+  VirtualField(std::string_view column_name, TypeId type)
+      : VirtualField(column_name, get_type_oid(type)) {}
   template <typename Id>
     requires std::is_enum_v<Id>
   VirtualField(std::string_view column_name, Id id) : VirtualField(column_name, to_integer(id)) {}

@@ -7,6 +7,7 @@
 #include "sql/types/numeric.h"
 #include "sql/types/type_codec.h"
 #include "sql/types/type_info.h"
+#include "sql/types/type_oid.h"
 #include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
 #include "sql/types/wire_format.h"
@@ -66,7 +67,7 @@ class BinaryReader : private BinaryInput {
     const auto dimension_count = read_number<std::int32_t>();
     require_format(dimension_count >= 0, "invalid number of dimensions");
     require_format(read_number<std::uint32_t>() <= 1, "invalid flags");
-    const auto actual_type = static_cast<TypeId>(read_number<std::uint32_t>());
+    const auto actual_type = get_type_by_oid(read_number<std::uint32_t>());
     if (actual_type != element_type) {
       throw_formatted_error(sqlstate::kDatatypeMismatch,
                             "binary data has array element type {} instead of expected {}",
@@ -192,7 +193,7 @@ void append_binary_array(std::string& output, TypeId type, const Value& array) {
   const TypeId element_type = get_element_type(type);
   append_big_endian(output, elements.empty() ? 0 : 1, 4);
   append_big_endian(output, std::ranges::any_of(elements, &Value::is_null) ? 1 : 0, 4);
-  append_big_endian(output, static_cast<std::int64_t>(element_type), 4);
+  append_big_endian(output, get_type_oid(element_type), 4);
   if (elements.empty()) return;
   append_big_endian(output, std::ssize(elements), 4);
   append_big_endian(output, get_lower_bound(type, array), 4);
@@ -203,7 +204,7 @@ void append_binary_record(std::string& output, const Value& record) {
   append_big_endian(output, std::ssize(record.get_elements()), 4);
   for (std::size_t index = 0; index < record.get_elements().size(); ++index) {
     const TypeId type = record.get_field_types()[index];
-    append_big_endian(output, static_cast<std::int64_t>(type), 4);
+    append_big_endian(output, get_type_oid(type), 4);
     append_sized_binary_value(output, type, record.get_elements()[index]);
   }
 }
