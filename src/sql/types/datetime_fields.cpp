@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/types/ascii.h"
+#include "sql/types/datetime.h"
 
 namespace holdfast::sql {
 namespace {
@@ -46,8 +47,10 @@ bool is_any_word(std::string_view word, std::initializer_list<std::string_view> 
 }
 
 bool starts_with_month(std::string_view text) {
-  return is_any_word(text.substr(0, 3), {"jan", "feb", "mar", "apr", "may", "jun", "jul", "aug",
-                                         "sep", "oct", "nov", "dec"});
+  const std::string_view word = ascii::consume_while(text, ascii::is_letter);
+  return std::ranges::any_of(kMonthNames, [&](std::string_view name) {
+    return is_any_word(word, {name, name.substr(0, 3), "sept"});
+  });
 }
 
 FieldKind skip_numeric_field(std::string_view& input) {
@@ -129,7 +132,10 @@ bool has_valid_datetime_fields(TypeId type, std::string_view text) {
   const bool is_time_type = type == TypeId::kTime;
   bool is_first = true;
   bool is_number = false;
-  bool awaits_time = false;  // The input of a time has started with a date.
+  // After a date, the input of a time needs a time with colons next, or a joined field last.
+  bool awaits_time = false;
+  bool needs_joined_end = false;
+  bool has_joined_end = false;
   for (Field field; (field = read_field(text)).kind != FieldKind::kNone; is_first = false) {
     const bool is_joined = field.kind == FieldKind::kJoinedDigits;
     const bool has_month = !is_joined && starts_with_month(field.text);
@@ -146,9 +152,10 @@ bool has_valid_datetime_fields(TypeId type, std::string_view text) {
       continue;
     }
     if (is_date ? !is_first : has_month) return false;
-    if (std::exchange(awaits_time, is_date) && field.kind != FieldKind::kTime) return false;
+    needs_joined_end |= std::exchange(awaits_time, is_date) && field.kind != FieldKind::kTime;
+    has_joined_end = is_joined || field.kind == FieldKind::kJoinedWord;
   }
-  return true;
+  return has_joined_end || !needs_joined_end;
 }
 
 bool has_valid_interval_fields(std::string_view text) {
