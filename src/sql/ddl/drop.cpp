@@ -94,12 +94,13 @@ class ObjectDropper {
     editor_.reject_if_in_use(index.tree_id, "DROP INDEX", index.name);
     drop_referencing_keys(table, index_id, describe_relation(RelationKind::kIndex, index.name));
     drop_dependents(index_id, target_);
-    for (const ChildTable& link : table.children) {
-      if (!table.is_partitioned()) break;
-      const CatalogEditor::ReferenceScope references(editor_);
-      TableDefinition& child = editor_.edit_table(link.id);
-      if (const IndexDefinition* part = find_attached_index(child, index_id))
-        drop_index(child, part->id);
+    if (table.is_partitioned()) {
+      editor_.edit_children(table, [&](const TableDefinition& partition) {
+        // DROP INDEX edits the parent in a weaker mode than it holds.
+        TableDefinition& child = editor_.edit_table(partition.id);
+        if (const IndexDefinition* part = find_attached_index(child, index_id))
+          drop_index(child, part->id);
+      });
     }
     if (index.is_primary) {
       drop_dependents(table.id, target_, [](const DependencyEntry& entry) {
@@ -118,13 +119,11 @@ class ObjectDropper {
   }
 
   void drop_foreign_key(TableDefinition& table, ObjectId key_id) {
-    for (const ChildTable& link : table.children) {
-      const CatalogEditor::ReferenceScope references(editor_);
-      TableDefinition& child = editor_.edit_table(link.id);
+    editor_.edit_children(table, [&](TableDefinition& child) {
       const auto part =
           std::ranges::find(child.foreign_keys, key_id, &ForeignKeyDefinition::parent_id);
       if (part != child.foreign_keys.end()) drop_foreign_key(child, part->id);
-    }
+    });
     if (!editor_.is_removed(table.id)) {
       reject_pending_checks(*table.find_foreign_key(key_id), "drop " + target_,
                             editor_.get_access());
