@@ -65,6 +65,13 @@ class RoutedSession final : private BranchObserver {
   [[nodiscard]] Change take_change() { return std::exchange(change_, Change::kNone); }
   [[nodiscard]] std::string make_login_image() const;
   void append_progress_image(std::string& output) const;
+  // Returns the size of the connection's context, and its share of the profile. A connection has
+  // about two references to that, one of them through its active session.
+  [[nodiscard]] std::size_t get_state_size() const {
+    if (!profile_) return context_.size();
+    const auto user_count = static_cast<std::size_t>(profile_.use_count() + 1) / 2;
+    return context_.size() + profile_->bytes.size() / user_count;
+  }
   // Returns the size of the outputs that it is collecting from other pairs.
   [[nodiscard]] std::size_t get_collected_size() const { return call_ ? call_->output_size : 0; }
 

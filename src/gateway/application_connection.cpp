@@ -131,7 +131,11 @@ BufferAccount& ApplicationConnection::open_account() {
 
 void ApplicationConnection::update_account() {
   const std::size_t input_size = input_.get_retained_size() + find_request_size().value_or(0);
-  const std::size_t size = input_size + (socket_ ? socket_->get_retained_size() : 0);
+  // A counted state makes its connection the oldest holder, so that of a usual one is left out.
+  constexpr std::size_t kMaxFreeStateSize = std::size_t{1} << 20;
+  const std::size_t state_size = get_state_size();
+  const std::size_t size = input_size + (socket_ ? socket_->get_retained_size() : 0) +
+                           (state_size > kMaxFreeStateSize ? state_size : 0);
   if (size <= BufferAccount::kSmallSize && input_size <= BufferAccount::kFreeInputSize &&
       announced_size_ == 0) {
     account_.reset();

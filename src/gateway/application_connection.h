@@ -74,6 +74,8 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   [[nodiscard]] virtual std::optional<std::size_t> find_request_size() const {
     return std::nullopt;
   }
+  // Of the settings and statements that the gateway keeps for a distributed database.
+  [[nodiscard]] virtual std::size_t get_state_size() const { return 0; }
 
   // Returns whether the input may grow to a request of `size` bytes. If not, an event follows.
   [[nodiscard]] bool admit_request(std::size_t size);

@@ -95,6 +95,9 @@ class GatewaySession {
   [[nodiscard]] std::size_t get_request_size() const {
     return routed_ ? routed_->get_request_size() : pair_session_.get_request_size();
   }
+  [[nodiscard]] std::size_t get_state_size() const {
+    return routed_ ? routed_->get_state_size() : 0;
+  }
   [[nodiscard]] bool uses_client(const PairClient& client) const {
     return routed_ ? routed_->uses_client(client) : &pair_session_.get_client() == &client;
   }

@@ -59,6 +59,7 @@ class SessionConnection final : public ApplicationConnection,
   [[nodiscard]] std::optional<std::size_t> find_request_size() const override {
     return session_.has_request() ? std::optional(session_.get_request_size()) : std::nullopt;
   }
+  [[nodiscard]] std::size_t get_state_size() const override { return session_.get_state_size(); }
   void handle_open_reply(const OpenReply& reply) override;
   void handle_reply(ReplyStatus status, std::string_view payload) override;
   void handle_large_reply(ReplyStatus status, std::string&& payload) override;

@@ -1,5 +1,6 @@
 #include "request/portable_state.h"
 
+#include <fmt/core.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -300,6 +301,19 @@ void append_login_directives(std::string& output, const SessionState& session) {
   append_directive(output, make_profile(session));
   append_directive(
       output, MovableNotice{signer.sign_message(SignedKind::kContext, encode_context(session))});
+}
+
+void check_portable_growth(const Session& session, std::size_t added_size) {
+  if (!session.distribution || !session.identity->is_routed) return;
+  // A transaction also has the settings of its start.
+  const std::size_t size =
+      session.statements.get_memory_size() + session.portals.get_memory_size() +
+      session.savepoints.get_memory_size() + 2 * session.settings->get_memory_size() + added_size;
+  if (size <= kMaxTransferSize) return;
+  throw_sql_error(sqlstate::kProgramLimitExceeded,
+                  fmt::format("the settings, savepoints, prepared statements and portals of the "
+                              "session would have {} bytes, but at most {} can move between pairs",
+                              size, kMaxTransferSize));
 }
 
 std::string export_context(Session& session) {

@@ -14,6 +14,9 @@ namespace holdfast {
 // Appends the directives that a RoutedSession starts from.
 void append_login_directives(std::string& output, const SessionState& session);
 
+// Throws 54000 if the state of a routed session, with `added_size` more bytes, could not move.
+void check_portable_growth(const Session& session, std::size_t added_size);
+
 // Returns the signed context. Appends the profile to the step's output if the gateway lacks it.
 std::string export_context(Session& session);
 // Appends a MovableNotice to the step's output, if it applies. Precondition: the request is

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/fiber.h"
+#include "request/portable_state.h"
 #include "request/reply_writer.h"
 #include "request/statement_scope.h"
 #include "request/string_staging.h"
@@ -215,6 +216,7 @@ void StatementBinder::check_new_object(std::string_view name, const StatementSou
     Session::check_object_count(count, description);
   } else {
     session_.check_new_object(count, description);
+    check_portable_growth(session_, source.text.size());
   }
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "request/branch_coordinator.h"
+#include "request/portable_state.h"
 #include "request/reply_writer.h"
 #include "session/setting_definitions.h"
 
@@ -67,6 +68,7 @@ void TransactionBlock::check_late_modes(const sql::TransactionModes& modes,
 void TransactionBlock::create_savepoint(const std::string& name) {
   require_block("SAVEPOINT", false);
   session_.check_new_object(session_.savepoints.get_slots().size(), "savepoints");
+  check_portable_growth(session_, session_.settings->get_memory_size());
   session_.savepoints.edit(++session_.counters.edit().savepoint_count) = {
       name, session_.handle->get_next_write_id(), session_.settings->assigned,
       session_.transaction->is_read_only};
@@ -252,7 +254,10 @@ std::optional<sql::TransactionModes> TransactionBlock::parse_mode_setting(
 void TransactionBlock::set_setting(std::string_view name, const std::optional<std::string>& value,
                                    bool is_local) {
   if (const auto modes = parse_mode_setting(name, value)) return set_modes(*modes);
-  if (value) session_.settings->check_growth(environment_.memory_budget);
+  if (value) {
+    session_.settings->check_growth(environment_.memory_budget);
+    check_portable_growth(session_, 2 * value->size());
+  }
   edit_settings().set_value(name, value, is_local);
 }
 

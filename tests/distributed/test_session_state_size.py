@@ -1,0 +1,46 @@
+"""The state that follows a connection from pair to pair is bounded on the pairs and the gateway."""
+
+from contextlib import suppress
+
+import psycopg
+import pytest
+from gateway_tools import read_gateway_log, set_gateway_options, upgrade_gateway
+from postgres_tools import query_value
+from psycopg import errors
+
+
+def prepare_statements(connection, first_number, count, text_size):
+    for number in range(first_number, first_number + count):
+        connection.execute(f"PREPARE p{number} AS SELECT {number} /* {'x' * text_size} */ + 1")
+
+
+def test_savepoint_is_refused_before_the_state_is_too_large_to_move(database):
+    with database.open_connection() as connection:
+        settings = "".join(f"SET LOCAL app.v{index} = '{'x' * 60_000}';" for index in range(100))
+        connection.execute("BEGIN;" + settings)
+        with pytest.raises(errors.ProgramLimitExceeded, match="can move between pairs"):
+            connection.execute("SAVEPOINT a;" * 15)
+        connection.execute("ROLLBACK TO a")
+        assert query_value(connection, "SELECT count(*) FROM seats") > 0
+        connection.execute("ROLLBACK")
+
+
+def test_statement_is_refused_before_the_state_is_too_large_to_move(database):
+    with database.open_connection() as connection:
+        with pytest.raises(errors.ProgramLimitExceeded, match="can move between pairs"):
+            prepare_statements(connection, 0, 4, 15_000_000)
+        assert query_value(connection, "SELECT count(*) FROM seats") > 0
+        connection.execute("DEALLOCATE p0")
+        prepare_statements(connection, 0, 1, 10_000_000)
+
+
+def test_gateway_counts_the_statements_of_its_connections(create_database):
+    database = create_database(2)
+    set_gateway_options(database.cluster, memory_limit='"16MB"')
+    upgrade_gateway(database.cluster)
+    connections = [database.open_connection() for _ in range(12)]
+    for index, connection in enumerate(connections):
+        with suppress(psycopg.OperationalError):
+            prepare_statements(connection, 3 * index, 3, 1_000_000)
+    assert "buffers exceed memory_limit" in read_gateway_log(database.cluster)
+    assert query_value(connections[-1], "SELECT 1") == 1
