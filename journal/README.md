@@ -201,6 +201,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
 - [No node could read a checkpoint with a slot and a prepared transaction](bugs/checkpoint-with-slot-and-prepared-transaction.md)
 - [DROP NOT NULL on a parent dropped a child's own NOT NULL](bugs/child-loses-own-not-null.md)
+- [asyncpg could not read or bind a `citext` value](bugs/citext-has-reserved-oid.md)
 - [One second of a wrong clock made restores omit later commits, and expired the archive](bugs/clock-step-moves-commit-times.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [A connection kept its session on a pair after the cursor there was closed](bugs/closed-cursor-keeps-its-branch.md)
@@ -223,6 +224,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [COPY refused a view with an INSTEAD OF trigger](bugs/copy-into-view-refused.md)
 - [A table that PostgreSQL rewrote before its initial copy arrived empty](bugs/copy-misses-rewritten-table.md)
 - [Each piece of a large COPY acted as a statement](bugs/copy-pieces-as-statements.md)
+- [A data copy reported a page that had been repaired](bugs/copy-reports-repaired-page.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
 - [A locking cursor locked all remaining rows at once if it could not keep a buffer across a pause](bugs/cursor-cannot-keep-buffers.md)
 - [DECLARE accepted a data-modifying WITH clause, and pg_cursors was absent](bugs/cursor-declaration-and-listing.md)
@@ -453,7 +455,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Conditions, errors, `pg_locks` and EXPLAIN showed rows that a policy hides](bugs/policies-reveal-hidden-values.md)
 - [WITH CHECK missed a moved row, and followed the unique checks of a table with a generated column](bugs/policy-checked-on-another-row.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
-- [COMMIT PREPARED waited for a standby without a limit](bugs/prepared-decision-never-refused.md)
+- [COMMIT PREPARED waits for a standby without a limit](bugs/prepared-decision-never-refused.md)
 - [EXECUTE rounded an argument by another schema's domain](bugs/prepared-domain-resolved-at-execute.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
@@ -637,6 +639,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)
 - [`setval` and `set_config` in a trigger counted only on the first pair](bugs/trigger-effects-stay-on-their-pair.md)
 - [A hash join crashed in a build without optimization](bugs/two-classes-with-one-name.md)
+- [The state that moves with a distributed connection had no bound](bugs/unbounded-portable-state.md)
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
 - [Undoing a deletion silently ended the archive](bugs/undone-deletion-ends-archive.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
@@ -660,6 +663,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After an upgrade, the session of a vanished host kept its locks](bugs/vanished-host-after-gateway-upgrade.md)
 - [A lookup through a join view or EXCEPT scanned and locked whole tables](bugs/view-condition-scans.md)
 - [A view outlived the schema or the index in its literal, and every dump failed](bugs/view-literal-without-dependency.md)
+- [In a distributed database, a reader of a view got 40001 beside any open writer](bugs/view-reader-fails-beside-open-writer.md)
 - [A cursor with `random()` and a small LIMIT stored a whole hash table](bugs/volatile-cursor-stores-hash-table.md)
 - [A sorted cursor with a volatile output took its stable outputs from later settings](bugs/volatile-cursor-uses-later-settings.md)
 - [Volatile calls in window keys and group keys ran once for each mention](bugs/volatile-keys.md)

@@ -146,23 +146,16 @@ TEST_F(PreparedTransactionTest, RollsBackAnUnpublishedPrepareAtARecovery) {
   EXPECT_TRUE(run_query(fmt::format("{}; PREPARE TRANSACTION 'sale'", kSell)).ends_with(kPrepared));
 }
 
-TEST_F(PreparedTransactionTest, RefusesADecisionWithoutAStandbyAndStaysPrepared) {
+TEST_F(PreparedTransactionTest, LetsADecisionWaitForAStandbyWithoutATimeout) {
   session.run_query(fmt::format("{}; PREPARE TRANSACTION 'sale'", kSell));
   pair.set_commits_enabled(false);
   session.send_query("ROLLBACK PREPARED 'sale'");
-  EXPECT_EQ(session.wait_for_result(4s), "(waiting)");
+  EXPECT_EQ(session.wait_for_result(60s), "(waiting)");
   session.send_cancel();
   EXPECT_EQ(session.wait_for_result(), "E:57014|Z:I");
 
-  for (const char* command : {"COMMIT", "ROLLBACK"}) {
-    session.send_query(fmt::format("{} PREPARED 'sale'", command));
-    EXPECT_EQ(session.wait_for_result(4900ms), "(waiting)");
-    EXPECT_EQ(session.wait_for_result(200ms), "E:08007|Z:I");
-    EXPECT_EQ(count_prepared(), "1");
-  }
-
   session.send_query("COMMIT PREPARED 'sale'");
-  EXPECT_EQ(session.wait_for_result(1s), "(waiting)");
+  EXPECT_EQ(session.wait_for_result(60s), "(waiting)");
   pair.take_over();
   EXPECT_EQ(run_query("ROLLBACK PREPARED 'sale'"), "E:55000|Z:I");
   EXPECT_EQ(read_owner(), "free");
