@@ -414,6 +414,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of a snapshot that an earlier release wrote, a name served its former database](bugs/names-in-earlier-snapshots.md)
 - [The text of a nested record stalled all sessions for 3 to 6 s](bugs/nested-record-text-doubles.md)
 - [A function's update was lost, and its read left the transaction's snapshot](bugs/nested-statement-anomalies.md)
+- [A gateway did not know a database that had just been created](bugs/new-database-is-unknown-to-gateway.md)
 - [After a restore, each new subscription was silently disabled](bugs/new-subscription-disabled-after-restore.md)
 - [A new table hid the source of its own definition, and a declared operator a built-in one](bugs/new-table-hides-its-sources.md)
 - [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)

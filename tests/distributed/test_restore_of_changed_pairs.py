@@ -10,7 +10,7 @@ from distributed_database import SCHEMA, SEAT_COUNT, fetch_owners, make_cluster_
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, run_holdfast, wait_until
 from postgres_tools import query_value
 from psycopg import errors
-from recovery_tools import run_command
+from recovery_tools import run_command, wait_for_database
 
 
 def list_login_options(cluster):
@@ -225,6 +225,7 @@ def test_pairs_of_different_backups_are_refused(
     wait_until(
         lambda: run_holdfast("database", "create", "rail", *options, *create[1:]).returncode == 0
     )
+    wait_for_database(fleet, "rail")
     check_seats(fleet)
 
 
