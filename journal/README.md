@@ -225,6 +225,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A table that PostgreSQL rewrote before its initial copy arrived empty](bugs/copy-misses-rewritten-table.md)
 - [Each piece of a large COPY acted as a statement](bugs/copy-pieces-as-statements.md)
 - [A data copy reported a page that had been repaired](bugs/copy-reports-repaired-page.md)
+- [`CREATE TABLE AS` rejects the NULL of a missing array element](bugs/created-table-rejects-missing-element.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
 - [A locking cursor locked all remaining rows at once if it could not keep a buffer across a pause](bugs/cursor-cannot-keep-buffers.md)
 - [DECLARE accepted a data-modifying WITH clause, and pg_cursors was absent](bugs/cursor-declaration-and-listing.md)
