@@ -237,7 +237,10 @@ void RequestRunner::finish_step() {
 }
 
 void RequestRunner::finish_reply(ReplyStatus status) {
-  if (session_.distribution) finish_routed_reply(status);
+  if (session_.distribution) {
+    finish_routed_reply(status);
+    environment_.mark_changed(session_);  // If that has suspended, the last step's mark is gone.
+  }
   session_.reply.finish_reply(status);
   session_.handle->get_interrupts().clear_error();
   if (status == ReplyStatus::kPartial) return;
