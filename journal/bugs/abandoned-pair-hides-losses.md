@@ -9,4 +9,6 @@ An orderly removal hands over the pair's positions in sequences, and this one ca
 
 **Fix.** The history of the shard map records such a removal, and the pair reports it as a loss. Every pair advances each sequence to [its bound](lost-commits-repeat-sequence-values.md).
 
-**Tests.** `test_abandoned_coordinator_leaves_a_promoted_pair_refused`, `test_last_value_is_beyond_the_values_of_an_abandoned_pair`.
+The branches that the abandoned pair had coordinated also stayed prepared for good, because they asked each other only after an answer of the coordinator. A silent coordinator that the history shows as abandoned now counts as one that has lost its decisions.
+
+**Tests.** `test_branches_of_an_abandoned_coordinator_are_rolled_back`, `test_abandoned_coordinator_leaves_a_promoted_pair_refused`, `test_last_value_is_beyond_the_values_of_an_abandoned_pair`.

@@ -29,8 +29,9 @@ throttle had just admitted had no write id yet, and so looked like the blockers 
 
 **Cost.** Writers that are faster than a build now wait, as above. Bulk inserts beside a build use more memory. No format changes.
 
-**Still open.** The lock admits whole transactions. If one from each writer takes the build longer than a pause, it still falls behind; a longer
-pause would approach the promised 3 s. Inserts beyond the memory bound above are not counted, and remain a range.
+**Large transactions.** The lock admits whole transactions, so the build still fell behind if one from each writer took it longer than a pause. A longer pause would stop every writer.
+Instead, the reply to a commit of 100 or more rows waits until the build has done twice the work that it has added, or has nothing left to do. A wait before the commit was rejected by reasoning:
+the build would wait for that open transaction, and then have its rows as a new backlog. A commit across pairs is not delayed, because its other branches would keep their locks.
 
 **The first scan** at first throttled nobody, because its sort has no point at which to release the lock. A writer that was n times as fast as the build
 therefore made it take about 2n times as long, and a takeover repeated that on the grown table. A timer of the write thread now releases the lock, so the scan
@@ -39,5 +40,5 @@ kept its writer running until the build ended, and timed out after 120 s. That w
 during the repeated scan and 17,450 by the end, which took 29 s, and the table check computes every key again. The test keeps its writer running,
 and took 57, 62 and 63 s in three runs.
 
-**Tests.** `test_build_ends_beside_*`, of which one is an expected failure, `test_first_scan_keeps_up_with_a_writer_that_is_faster`, and
+**Tests.** `test_build_ends_beside_*`, `test_first_scan_keeps_up_with_a_writer_that_is_faster`, and
 `test_interrupted_build_stops_throttling`, in `tests/fault/test_concurrent_index.py`.

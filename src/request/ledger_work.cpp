@@ -11,6 +11,7 @@
 #include "sql/distribution/sequence_shares.h"
 #include "sql/distribution/shard_map_store.h"
 #include "txn/distribution_counters.h"
+#include "txn/vote_pause.h"
 
 namespace holdfast {
 namespace {
@@ -108,6 +109,7 @@ std::monostate run_work(const LedgerAdoption& adoption, DataAccess& access,
 }  // namespace
 
 LedgerPlan make_ledger_plan(TransactionManager& manager, const Session& session) {
+  pass_vote_pauses(manager, session.id);  // The request for votes follows.
   LedgerPlan plan;
   for (const RemoteBranch& branch : session.routing->branches) {
     if (branch.is_in_transaction && branch.needs_prepare) plan.participants.push_back(branch.pair);

@@ -34,8 +34,10 @@ void Session::restore_primary_state(WorkerLink& link) {
     snapshot_pin = link.pin_snapshot(*transaction->snapshot_sequence);
   if (const auto sequence = sql::find_copy_snapshot(*copy_loader_state))
     copy_snapshot_pin = link.pin_snapshot(*sequence);
-  if (routing->index_build)
+  if (routing->index_build) {
+    distribution->index_build = routing->index_build;
     index_build_pin = link.pin_snapshot(routing->index_build->indexed_sequence);
+  }
   for (const auto& [name, portal] : portals.get_slots()) {
     if (!portal.value.is_held ||
         portal.value.savepoint_serial > transaction->first_savepoint_serial) {
@@ -109,6 +111,7 @@ void Session::forget_transaction() {
     routing.edit().index_build.reset();
     index_build_pin.reset();
   }
+  if (distribution) distribution->index_build.reset();
   transaction_portals.clear();
 }
 

@@ -21,6 +21,18 @@ std::vector<SavepointNumber> list_lock_numbers(const LockState& state, SessionId
   return numbers;
 }
 
+// The previous pin, or else the statement's snapshot, has retained the new sequence so far.
+void store_index_build(Session& session) {
+  const std::optional<sql::StagedIndexBuild>& build = session.distribution->index_build;
+  if (build == session.routing->index_build) return;
+  session.routing.edit().index_build = build;
+  if (build) {
+    session.index_build_pin = session.handle->get_link().pin_snapshot(build->indexed_sequence);
+  } else {
+    session.index_build_pin.reset();
+  }
+}
+
 }  // namespace
 
 void StatementAttempt::resume_attempt(absl::FunctionRef<bool()> has_stored_outcome) {
@@ -52,6 +64,7 @@ void StatementAttempt::resume_attempt(absl::FunctionRef<bool()> has_stored_outco
 }
 
 void StatementAttempt::finish_attempt() {
+  if (session_.distribution) store_index_build(session_);
   if (effects_) effects_->store_lock_counts();
   if (session_.counters->savepoint_count < last_group_serial_)
     session_.counters.edit().savepoint_count = last_group_serial_;

@@ -10,6 +10,7 @@
 #include "sql/catalog/harmless_changes.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/distribution/pair_repair.h"
 #include "sql/executor/index_catch_up.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/snapshot_reads.h"
@@ -142,6 +143,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax,
   }
   check_all_privileges(context, plan.get_plan().required_privileges);
   if (!syntax.has_write_or_lock && !context.locks_read_tables) {
+    if (context.distribution != nullptr) compare_read_copies(plan.get_plan().table_locks, context);
     reject_outdated_policies(plan, context);
     return true;
   }
@@ -151,6 +153,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax,
       context.distribution->discard_route();
     return false;
   }
+  if (context.distribution != nullptr) compare_read_copies(plan.get_plan().table_locks, context);
   prepare_new_indexes(plan.get_plan(), context);
   return true;
 }

@@ -14,7 +14,9 @@ namespace holdfast {
 void start_vote_pause(DataAccess& access, Duration timeout);
 // Has no effect if the session has no pause.
 void end_vote_pause(TransactionManager& manager, SessionId session_id);
-// Precedes a coordinator's first request for votes. Throws if `interrupts` is raised.
-void wait_for_vote_pauses(TransactionManager& manager, Interrupts& interrupts);
+// Precedes each request of a coordinator for votes. Ends its own pause, and waits for the others.
+void pass_vote_pauses(TransactionManager& manager, SessionId session_id);
+// Returns whether the session's transaction has called that.
+[[nodiscard]] bool has_passed_vote_pauses(const TransactionManager& manager, SessionId session_id);
 
 }  // namespace holdfast

@@ -41,12 +41,11 @@ def test_cycle_through_concurrent_ddl_is_broken(database, statement):
         migration = start_call(connection.execute, statement)
         wait_until(lambda: database.query_pair(1, WAITER_COUNT))
         time.sleep(0.5)  # Its first attempts are ordinary waits.
-        sale = start_call(sell_seat, buyer, database.keys[0], "Ada")
-        assert isinstance(sale.exception(timeout=20), errors.DeadlockDetected)
+        lock = start_call(buyer.execute, "LOCK seats IN SHARE UPDATE EXCLUSIVE MODE")
+        assert isinstance(lock.exception(timeout=20), errors.DeadlockDetected)
         migration.result(timeout=20)
 
 
-@pytest.mark.xfail(reason="the first pair keeps its SHARE lock until every pair has built")
 def test_concurrent_build_that_waits_on_one_pair_blocks_no_other(database):
     connection, buyer, other_buyer = (database.open_connection() for _ in range(3))
     with connection, buyer, other_buyer:

@@ -3,9 +3,11 @@
 import time
 
 import pytest
-from distributed_database import sell_seat
+from blocked_commit import create_scans, start_blocked_commit
+from distributed_database import fetch_owners, sell_seat
 from forced_promotion import lose_commits, read_refusal, repair_database
 from node_tools import kill_nodes
+from postgres_tools import query_column
 from psycopg import errors
 
 ACCEPTANCE = "SELECT holdfast_accept_lost_rows()"
@@ -103,3 +105,47 @@ def test_loss_outlasts_another_promotion(create_database):
         pass
     assert read_refusal(database).endswith("partly committed in: public.seats.")
     repair_database(database, ACCEPTANCE)
+
+
+def test_repair_saves_no_outdated_copy(create_database):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute(
+            """CREATE TABLE tickets (service_id int PRIMARY KEY); INSERT INTO tickets VALUES (100);
+            INSERT INTO stations VALUES ('old')"""
+        )
+    with lose_commits(database, 0) as connection:
+        connection.execute("SELECT create_distributed_table('tickets', 'service_id')")
+        connection.execute(f"INSERT INTO tickets VALUES ({database.keys[1]})")
+        connection.execute("TRUNCATE stations; INSERT INTO stations VALUES ('new')")
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        for name, reason in ("tickets", "different columns"), ("stations", "different rows"):
+            with pytest.raises(errors.ObjectNotInPrerequisiteState, match=reason):
+                connection.execute(f"CREATE TABLE saved AS SELECT * FROM {name}")
+        connection.execute("SELECT holdfast_repair_pair(1, 2)")
+        connection.execute("CREATE TABLE saved AS SELECT * FROM stations")
+        assert query_column(connection, "SELECT code FROM saved") == ["new"]
+
+
+@pytest.mark.xfail(raises=errors.InternalError_, reason="the first pair has chosen no ids")
+def test_repeated_ddl_that_cannot_repair_a_pair_says_so(create_database):
+    database = create_database(2)
+    statement = "CREATE TABLE IF NOT EXISTS refunds (id int)"
+    with lose_commits(database, 1) as connection:
+        connection.execute(statement)
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="drop it"):
+        repair_database(database, statement)
+    repair_database(database, "DROP TABLE IF EXISTS refunds")
+
+
+def test_branches_of_an_abandoned_coordinator_are_rolled_back(create_database):
+    database = create_database(3, spares=0)
+    create_scans(database)
+    connection, blocker = database.open_connection(), database.open_connection()
+    start_blocked_commit(database, connection, blocker)
+    first_connection = database.open_connection(options="-c lock_timeout=20s")
+    kill_nodes(database.cluster, database.cluster.fetch_pair(2).nodes)
+    first_connection.execute("SET holdfast.compare_catalogs = off")
+    first_connection.execute("SELECT holdfast_abandon_pair(3)")
+    assert fetch_owners(first_connection, database.keys[:2]) == [None, None]

@@ -9,6 +9,7 @@ from distributed_database import fetch_owners, sell_seat
 from forced_promotion import lose_commits, promote_spares, read_refusal, repair_database, stop_spare
 from node_tools import kill_nodes
 from postgres_tools import query_value
+from psycopg import errors
 
 DRAW_COUNT = 20_000  # It exceeds the bound that a definition implies, and several later ones.
 
@@ -131,3 +132,13 @@ def test_short_sequence_returns_its_last_value(database):
     with database.open_connection() as connection:
         connection.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers MAXVALUE 30")
         assert [draw_last_value(connection, key, 10) for key in database.keys] == [28, 29, 30]
+
+
+def test_write_of_every_pair_cannot_read_a_position(database):
+    """Each pair would read its own."""
+    with database.open_connection() as connection:
+        connection.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers")
+        draw_last_value(connection, database.keys[1], 10)
+        with pytest.raises(errors.FeatureNotSupported, match="reading a sequence"):
+            connection.execute("DELETE FROM seats WHERE seat < (SELECT last_value FROM numbers)")
+        assert query_value(connection, "SELECT last_value FROM numbers") == 29

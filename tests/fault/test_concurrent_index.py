@@ -105,10 +105,11 @@ def test_build_ends_beside_bulk_inserts_of_scattered_keys(cluster, connection):
     check_build_has_ended(connection, builder, build)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the throttle admits whole transactions")
 def test_build_ends_beside_transactions_that_each_take_it_seconds(cluster, connection):
     builder, build = start_slow_build(cluster, connection, slow_row_count=500)
     for batch_index in range(20):
+        if build.done():
+            break
         insert_slow_rows(connection, batch_index, row_count=2000)
         time.sleep(0.2)
     check_build_has_ended(connection, builder, build)

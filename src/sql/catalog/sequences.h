@@ -17,8 +17,6 @@ bool is_position_ahead(const SequenceDefinition& sequence, SequencePosition posi
                        SequencePosition current_position);
 // For a query that has the sequence in FROM. A snapshot reader takes no lock.
 SequencePosition read_sequence_position(ObjectId id, ExecutionContext& context);
-// Likewise, but omits the other pairs of a distributed database.
-SequencePosition read_own_sequence_position(ObjectId id, ExecutionContext& context);
 
 // Throws 42501 unless the role has one of `privileges`.
 void check_sequence_privilege(const SequenceDefinition& sequence, PrivilegeSet privileges,

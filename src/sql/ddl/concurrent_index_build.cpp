@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/ddl/index_build_stages.h"
 #include "sql/ddl/table_data.h"
-#include "sql/distribution/distribution_context.h"
 #include "sql/distribution/lock_polling.h"
 #include "txn/index_build_gate.h"
 #include "txn/table_lock_key.h"
@@ -13,10 +13,13 @@ namespace holdfast::sql {
 
 void build_index_concurrently(CatalogEditor& editor, const TableDefinition& table,
                               ObjectId index_id) {
-  const ExecutionContext& context = editor.get_context();
+  ExecutionContext& context = editor.get_context();
+  const bool has_stages = choose_index_stages(context);
   ConcurrentIndexBuild build(editor, table, index_id, std::nullopt);
   build.scan_table();
-  if (context.is_sole_ddl && context.distribution == nullptr) {
+  if (has_stages) {
+    start_index_stages({table.id, index_id, build.suspend_build()}, context);
+  } else if (context.is_sole_ddl) {
     build.finish_behind_gate();
   } else {
     build.finish_under_table_lock();

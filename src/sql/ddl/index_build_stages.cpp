@@ -1,6 +1,7 @@
 #include "sql/ddl/index_build_stages.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/ddl/concurrent_index_build.h"
 #include "sql/distribution/distribution_context.h"
@@ -59,6 +60,7 @@ IndexStageResult run_stage(const IndexStage& stage, ExecutionContext& context) {
   try {
     CatalogEditor editor(context);
     const TablePtr table = editor.open_reader().find_table(staged_build->table_id);
+    if (!table || table->find_index(staged_build->index_id) == nullptr) return {};  // Rolled back.
     ConcurrentIndexBuild build(editor, *table, staged_build->index_id,
                                staged_build->indexed_sequence);
     const bool has_succeeded = run_build_stage(stage, build, staged_build);
@@ -93,7 +95,7 @@ Kind abandon_gates(IndexStageContinuation& continuation, DataAccess& access) {
 // follows them in the stages before kCloseGate, and precedes them from there on.
 std::optional<Kind> advance_stages(IndexStageContinuation& continuation,
                                    ExecutionContext& context) {
-  const IndexStageResult& other_result = context.distribution->index_stage_result;
+  const IndexStageResult other_result = std::exchange(context.distribution->index_stage_result, {});
   const auto run_own_stage = [&](Kind kind) {
     return run_stage({kind, continuation.stage.round_timeout}, context);
   };
@@ -126,14 +128,19 @@ std::optional<Kind> advance_stages(IndexStageContinuation& continuation,
 
 }  // namespace
 
-void prepare_index_stages(ExecutionContext& context) {
-  context.distribution->index_build.reset();  // A savepoint may have undone an earlier build.
-  // It retains the build's first snapshot until the session pins that.
-  context.access.get_reader().keep_snapshot();
+// A routine continues in the same step, and needs the complete index.
+bool choose_index_stages(ExecutionContext& context) {
+  DistributionContext* distribution = context.distribution;
+  if (distribution == nullptr || !distribution->is_in_ddl()) return false;
+  bool& has_stages = distribution->ddl_choices->has_index_stages;
+  if (distribution->is_origin())
+    has_stages = context.caller == nullptr && distribution->lock_pair_list(context);
+  return has_stages;
 }
 
-void start_index_stages(ExecutionContext& context) {
-  if (!context.distribution->index_build) return;
+void start_index_stages(const StagedIndexBuild& build, ExecutionContext& context) {
+  context.distribution->index_build = build;
+  if (!context.distribution->is_origin()) return;
   context.distribution->set_continuation(IndexStageContinuation{
       .stage = {Kind::kScan, kFirstFinalRoundTimeout}, .can_use_gate = context.is_sole_ddl});
 }

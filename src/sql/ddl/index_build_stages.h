@@ -15,16 +15,18 @@
 //   a
 //               transaction block, which keeps that lock anyway, and for writers that stay faster.
 
+#include "sql/catalog/staged_index_build.h"
 #include "sql/distribution/remote_operation.h"
 
 namespace holdfast::sql {
 
-// For the worker. The first precedes the statement on every pair. The second follows it on the
-// first pair, after its repetition has been added.
-void prepare_index_stages(ExecutionContext& context);
-void start_index_stages(ExecutionContext& context);
+// All functions are for the write thread.
 
-// For the write thread.
+// Returns whether the running CREATE INDEX CONCURRENTLY has stages, as the first pair has decided.
+bool choose_index_stages(ExecutionContext& context);
+// Follows the scan of `build`.
+void start_index_stages(const StagedIndexBuild& build, ExecutionContext& context);
+
 void run_operation(const IndexStage& stage, ExecutionContext& context);
 void run_operation(const IndexStageResult& result, ExecutionContext& context);
 void run_operation(IndexStageContinuation continuation, ExecutionContext& context);

@@ -161,18 +161,30 @@ void run_operation(const RepairedRows& rows, ExecutionContext& context) {
   }
 }
 
-TableComparison hash_read_tables(std::span<const TableLock> locks, ExecutionContext& context) {
-  TableComparison comparison;
-  if (!is_comparison_disabled(context)) return comparison;
+void compare_read_copies(std::span<const TableLock> locks, ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  if (!distribution.is_origin() || distribution.is_committing || locks.empty() ||
+      (distribution.is_known_verified() && locks.size() == 1) || !is_comparison_disabled(context))
+    return;
+  std::vector<TablePtr> copies;
+  bool has_distributed_table = false;
   CatalogReader catalog(context);
   for (const TableLock& lock : locks) {
     const TablePtr table = catalog.find_table(lock.table_id);
-    if (!table) continue;
-    comparison.layout_hashes[table->id] = hash_unverified_layout(*table, context).value();
-    if (lock.mode == LockMode::kAccessShare && is_copied_table(*table))
-      comparison.row_hashes[table->id] = hash_rows(*table, context.access);
+    has_distributed_table |= table && table->shard_column != 0;
+    if (table && lock.mode == LockMode::kAccessShare && is_copied_table(*table))
+      copies.push_back(table);
   }
-  return comparison;
+  if (copies.empty() || (!has_distributed_table && is_pair_verified(context.access))) return;
+  if (context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking &&
+      !distribution.has_global_snapshot)
+    distribution.require_locks();
+  TableComparison comparison;
+  for (const TablePtr& table : copies) {
+    comparison.layout_hashes[table->id] = hash_unverified_layout(*table, context).value();
+    comparison.row_hashes[table->id] = hash_rows(*table, context.access);
+  }
+  distribution.add_operation(std::move(comparison), context);
 }
 
 void run_operation(const TableComparison& comparison, ExecutionContext& context) {

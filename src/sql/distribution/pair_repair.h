@@ -18,9 +18,9 @@ void run_operation(RepairCopy copy, ExecutionContext& context);
 // Throws 23503 after the last rows if a distributed row references one that the source lacks.
 void run_operation(const RepairedRows& rows, ExecutionContext& context);
 
-// Without the comparisons, a query sends these hashes of its tables, and otherwise none. They cover
-// the layout (see pair_fence.h), and the rows of a copied table that it only reads.
-TableComparison hash_read_tables(std::span<const TableLock> locks, ExecutionContext& context);
+// In a repair, a statement must not read an unverified pair's outdated copy of a table. If it may,
+// this makes the other pairs compare each copied table that `locks` shows it only to read.
+void compare_read_copies(std::span<const TableLock> locks, ExecutionContext& context);
 // Throws 55000 if a table of this pair differs. For the write thread.
 void run_operation(const TableComparison& comparison, ExecutionContext& context);
 

@@ -85,7 +85,10 @@ std::uint64_t hash_definition(const TableDefinition& table, DataAccess& access) 
   const std::string key = make_definition_key(table.id);
   const std::optional<Entry> entry =
       access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLatest);
-  return entry ? hash_entry(key, entry->value) : 0;
+  if (!entry) return 0;
+  auto definition = decode_catalog_entry<StoredDefinition>(entry->value);
+  std::get<TableDefinition>(definition).tree_id = {};  // A lost TRUNCATE changes nothing else.
+  return hash_entry(key, encode_catalog_entry(definition));
 }
 
 std::uint64_t hash_rows(const TableDefinition& table, DataAccess& access) {
