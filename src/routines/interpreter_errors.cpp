@@ -4,6 +4,7 @@
 #include "sql/catalog/user_types.h"
 #include "sql/distribution/distribution_context.h"
 #include "sql/parser/redaction.h"
+#include "sql/routing_refusal.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::routines {
@@ -149,7 +150,8 @@ void Interpreter::handle_error(SqlError error) {
     const EnterBlock& entry = *open_blocks_.back().entry;
     const auto handler = std::ranges::find_if(entry.handlers, [&](const Handler& candidate) {
       return std::ranges::any_of(candidate.sqlstates, [&](const std::string& code) {
-        return is_error_handled(code, error.sqlstate.code);
+        return sql::is_routing_refusal(error) ? code == error.sqlstate.code
+                                              : is_error_handled(code, error.sqlstate.code);
       });
     });
     if (handler == entry.handlers.end()) continue;

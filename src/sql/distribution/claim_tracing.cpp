@@ -79,23 +79,6 @@ void walk_queries(BinderState& binder, BoundQuery* root,
   root != nullptr ? walker.walk_query(*root, {}) : walker.walk_statement();
 }
 
-bool may_stop_early(BinderState& binder, std::span<BoundQuery* const> claiming_queries) {
-  bool has_limit = false;
-  const auto test_subtree = [&](BoundQuery& root) {
-    walk_queries(binder, &root, [&](BoundQuery& query) {
-      has_limit |= std::ranges::count(claiming_queries, &query) > 0;
-    });
-  };
-  walk_queries(binder, nullptr, [&](BoundQuery& query) {
-    if (query.limit && !query.is_aggregated) test_subtree(query);
-  });
-  for (const BoundSubquery& subquery : binder.statement.subqueries) {
-    if (subquery.plan.kind == SubqueryKind::kExists && subquery.query)
-      test_subtree(*subquery.query);
-  }
-  return has_limit;
-}
-
 // Returns the volatile expressions that cannot change which queries run, or with which values.
 std::set<const Expression*> list_harmless_expressions(
     BinderState& binder, std::span<BoundQuery* const> claiming_queries) {
@@ -135,10 +118,25 @@ bool has_subquery_after_write(BoundQuery& query) {
 
 }  // namespace
 
+bool may_stop_early(BinderState& binder, std::span<BoundQuery* const> claiming_queries) {
+  bool has_limit = false;
+  const auto test_subtree = [&](BoundQuery& root) {
+    walk_queries(binder, &root, [&](BoundQuery& query) {
+      has_limit |= std::ranges::count(claiming_queries, &query) > 0;
+    });
+  };
+  walk_queries(binder, nullptr, [&](BoundQuery& query) {
+    if (query.limit && !query.is_aggregated) test_subtree(query);
+  });
+  for (const BoundSubquery& subquery : binder.statement.subqueries) {
+    if (subquery.plan.kind == SubqueryKind::kExists && subquery.query)
+      test_subtree(*subquery.query);
+  }
+  return has_limit;
+}
+
 bool can_trace_claims(BinderState& binder, std::span<BoundQuery* const> claiming_queries) {
-  if (!may_stop_early(binder, claiming_queries) ||
-      has_subquery_after_write(*binder.statement.query))
-    return false;
+  if (has_subquery_after_write(*binder.statement.query)) return false;
   const std::set<const Expression*> harmless = list_harmless_expressions(binder, claiming_queries);
   bool is_repeatable = true;
   walk_queries(binder, nullptr, [&](BoundQuery& query) {

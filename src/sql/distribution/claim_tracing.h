@@ -10,8 +10,10 @@
 
 namespace holdfast::sql {
 
-// Returns whether one of `claiming_queries` may consume only a part of its rows, and the trace
-// consumes the same ones as the statement.
+// Returns whether one of `claiming_queries` may consume only a part of its rows.
+[[nodiscard]] bool may_stop_early(BinderState& binder,
+                                  std::span<BoundQuery* const> claiming_queries);
+// Returns whether the trace consumes the same rows as the statement.
 [[nodiscard]] bool can_trace_claims(BinderState& binder,
                                     std::span<BoundQuery* const> claiming_queries);
 

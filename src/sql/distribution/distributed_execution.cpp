@@ -198,8 +198,9 @@ ExecutionResult repeat_nested_utility(const StatementData& statement, ExecutionC
                         context, run_locally);
 }
 
-std::span<const std::string_view> route_statement(const StatementCall& call, BoundPlan& bound,
-                                                  ExecutionContext& context) {
+std::optional<std::span<const std::string_view>> route_statement(const StatementCall& call,
+                                                                 BoundPlan& bound,
+                                                                 ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
   const PreparedPlan& plan = *bound.plan;
   const StatementRoute& route = plan.get_route();
@@ -210,7 +211,9 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
     return {};
   }
   const bool can_split = plan.get_plan().can_pause || route.is_plain_insert;
-  const auto gather_rows = [&] {
+  const bool is_run = is_executed(call.statement.get_data().shape->syntax);
+  const auto gather_rows = [&]() -> std::span<const std::string_view> {
+    if (!is_run) return {};
     // After a later redirect, the query would claim other rows, and keep the locks of the first.
     if (route.conflict_action && route.writes_copied_table && !distribution.is_redirected() &&
         !distribution.gathers_keyed_queries)
@@ -237,6 +240,7 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
   if (can_split) return gather_rows();
   if (!route.is_partitionable_write || has_cascaded_statement_trigger(route, context))
     throw_missing_key(route);
+  if (!is_run) return {};
   distribution.require_pair(kFirstPair);  // Two such statements then queue there.
   RepeatedStatement repetition = make_repetition(call, Kind::kWrite, context);
   repetition.choices.catalog_hash = hash_bound_objects(plan, context);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "sql/cache/plan_cache.h"
@@ -17,12 +18,19 @@ inline const ast::CreateTableAs* find_table_creation(const ast::Statement& synta
   return std::get_if<ast::CreateTableAs>(std::get_if<ast::DdlStatement>(&syntax.node));
 }
 
+// Returns false for EXPLAIN without ANALYZE.
+inline bool is_executed(const ast::Statement& syntax) {
+  const auto* explain = std::get_if<ast::Explain>(&syntax.node);
+  return explain == nullptr || explain->is_analyze;
+}
+
 // Precedes each execution of `bound` in a distributed database. Returns if this pair can run it,
 // and leaves the other pairs' writes, if any, in the DistributionContext. Otherwise throws a
-// routing signal or 0A000. The result is empty unless the query must be split, and then has the
-// other pairs' encoded OperationResults. Sets `bound.shards`.
-std::span<const std::string_view> route_statement(const StatementCall& call, BoundPlan& bound,
-                                                  ExecutionContext& context);
+// routing signal or 0A000. The result is absent unless the query must be split, and then has the
+// other pairs' encoded OperationResults, if it is_executed(). Sets `bound.shards`.
+std::optional<std::span<const std::string_view>> route_statement(const StatementCall& call,
+                                                                 BoundPlan& bound,
+                                                                 ExecutionContext& context);
 
 // The same for a statement of a routine, which needs all of its rows on this pair. Returns
 // its shards.

@@ -12,6 +12,7 @@
 #include "sql/distribution/object_ids.h"
 #include "sql/distribution/pair_fence.h"
 #include "sql/routine_runner.h"
+#include "sql/routing_refusal.h"
 #include "sql/types/storage_encoding.h"
 #include "txn/shard_lock.h"
 
@@ -56,9 +57,8 @@ bool has_stored_rows(const RemoteOperation& operation) {
 }
 
 void throw_not_distributable(std::string_view feature, std::string hint) {
-  throw SqlException(
-      {.sqlstate = sqlstate::kFeatureNotSupported,
-       .message = fmt::format("{} is not supported in a distributed database", feature),
+  throw_routing_refusal(
+      {.message = fmt::format("{} is not supported in a distributed database", feature),
        .hint = std::move(hint)});
 }
 
@@ -225,7 +225,7 @@ void DistributionContext::require_destination(const Destination& destination) {
   constexpr const char* kMessage =
       "a routine or trigger needs another pair of the database, to which its statement cannot move";
   if (is_origin()) throw_signal(sqlstate::kWrongPair, kMessage);
-  throw_sql_error(sqlstate::kFeatureNotSupported, kMessage);
+  throw_routing_refusal({.message = kMessage});
 }
 
 void DistributionContext::throw_signal(SqlState state, std::string message) {

@@ -4,6 +4,8 @@
 
 #include "common/fiber.h"
 #include "common/overloaded.h"
+#include "common/scoped_assignment.h"
+#include "sql/binder/expression_builder.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/types/type_info.h"
 
@@ -43,10 +45,15 @@ bool is_constant(const Expression& value) {
   return !value.has_slot && !value.has_subquery && !value.is_volatile();
 }
 
+// No shard key has the type `name`, but a text key may be compared with one, such as current_user.
+std::optional<ShardKeyKind> find_key_value_kind(TypeId type) {
+  return type == TypeId::kName ? ShardKeyKind::kText : find_shard_key_kind(type);
+}
+
 std::optional<KeyExpression> find_compared_key(const KeyComparison& comparison,
                                                const KeyFacts& facts) {
   const TypeId type = comparison.value->type_id;
-  const auto kind = find_shard_key_kind(comparison.is_any ? get_element_type(type) : type);
+  const auto kind = find_key_value_kind(comparison.is_any ? get_element_type(type) : type);
   if (comparison.kind != ComparisonKind::kEqual || !kind ||
       kind != find_shard_key_kind(comparison.operand_type) ||
       kind != find_shard_key_kind(comparison.operand->type_id)) {
@@ -59,6 +66,28 @@ std::optional<KeyExpression> find_compared_key(const KeyComparison& comparison,
 
 void assign_slot(Slot slot, const ExpressionPtr& value, KeyFacts& facts) {
   if (const auto key = find_key(value, facts)) facts.try_emplace(slot, *key);
+}
+
+// Records that `slot` equals one of `keys`, unless the evaluation of one could fail.
+void assign_key_list(Slot slot, ExpressionList keys, KeyFacts& facts) {
+  const auto is_plain_value = [](const ExpressionPtr& key) {
+    return key != nullptr && find_key_value_kind(key->type_id) &&
+           (key->kind == ExpressionKind::kConstant || key->kind == ExpressionKind::kParameter);
+  };
+  if (facts.contains(slot) || !std::ranges::all_of(keys, is_plain_value)) return;
+  const TypeId type = get_array_type(keys.front()->type_id);
+  facts[slot] = {make_expression(ExpressionKind::kArray, type, std::move(keys)), /*is_array=*/true};
+}
+
+void assign_value_lists(const ValuesNode& values, KeyFacts& facts) {
+  for (std::size_t index = 0; index < values.slots.size(); ++index) {
+    ExpressionList keys;
+    for (const ExpressionList& row : values.rows) {
+      const std::optional<KeyExpression> key = find_key(row[index], {});
+      keys.push_back(key ? key->value : nullptr);
+    }
+    if (!keys.empty()) assign_key_list(values.slots[index], std::move(keys), facts);
+  }
 }
 
 // Returns whether removing the rows of FROM with another key only removes such result rows.
@@ -74,7 +103,7 @@ bool is_scalar_aggregation(const BoundQuery& query) {
 }  // namespace
 
 std::optional<KeyExpression> find_key(const ExpressionPtr& value, const KeyFacts& facts) {
-  if (!find_shard_key_kind(value->type_id)) return std::nullopt;
+  if (!find_key_value_kind(value->type_id)) return std::nullopt;
   if (is_constant(*value)) return KeyExpression{strip_key_casts(value)};
   const std::optional<Slot> slot = find_key_slot(value);
   const auto fact = slot ? facts.find(*slot) : facts.end();
@@ -122,6 +151,7 @@ void KeyFactWalker::walk_subqueries(const Expression& expression, const KeyFacts
       inner_facts.emplace(subquery.parameters[index].slot, *key);
     }
   }
+  const ScopedAssignment depth(subquery_depth_, subquery_depth_ + 1);
   walk_query(*subquery.query, std::move(inner_facts));
 }
 
@@ -179,6 +209,7 @@ void KeyFactWalker::walk_derived_query(BoundQuery& query, std::span<const Slot> 
 void KeyFactWalker::add_conditions(const ExpressionList& conditions, KeyFacts& facts) {
   ExpressionList conjuncts;
   for (const ExpressionPtr& condition : conditions) append_conjuncts(condition, conjuncts);
+  bool needs_indirect_facts = has_indirect_facts_;
   for (bool has_new_fact = true; std::exchange(has_new_fact, false);) {
     for (const ExpressionPtr& conjunct : conjuncts) {
       access_.check_interrupts();
@@ -188,6 +219,46 @@ void KeyFactWalker::add_conditions(const ExpressionList& conditions, KeyFacts& f
         if (key) has_new_fact |= facts.try_emplace(*slot, *key).second;
       }
     }
+    if (has_new_fact || !std::exchange(needs_indirect_facts, false)) continue;
+    for (const ExpressionPtr& conjunct : conjuncts) add_indirect_facts(*conjunct, facts);
+    has_new_fact = true;
+  }
+}
+
+void KeyFactWalker::add_indirect_facts(const Expression& condition, KeyFacts& facts) {
+  check_stack_depth();
+  if (condition.kind == ExpressionKind::kOr) {
+    std::map<Slot, ExpressionList> keys_by_slot;
+    for (const ExpressionPtr& branch : condition.arguments) {
+      KeyFacts branch_facts;
+      add_conditions({branch}, branch_facts);
+      for (const auto& [slot, key] : branch_facts) keys_by_slot[slot].push_back(key.value);
+    }
+    for (auto& [slot, keys] : keys_by_slot) {
+      if (keys.size() == condition.arguments.size()) assign_key_list(slot, std::move(keys), facts);
+    }
+  }
+  if (condition.kind != ExpressionKind::kSubquery) return;
+  const BoundSubquery& subquery = statement_.subqueries[condition.index];
+  if (subquery.plan.kind != SubqueryKind::kAny) return;
+  KeyFacts test_facts;
+  add_output_facts(*subquery.query, subquery.plan.row_slots, test_facts);
+  add_conditions({subquery.plan.test}, test_facts);
+  for (std::size_t index = 0; index < subquery.plan.operand_slots.size(); ++index) {
+    const auto fact = test_facts.find(subquery.plan.operand_slots[index]);
+    const std::optional<Slot> slot = find_key_slot(condition.arguments[index]);
+    if (fact != test_facts.end() && slot) facts.try_emplace(*slot, fact->second);
+  }
+}
+
+void KeyFactWalker::add_output_facts(const BoundQuery& query, std::span<const Slot> slots,
+                                     KeyFacts& facts) {
+  if (query.has_write() || is_scalar_aggregation(query)) return;
+  const auto [entry, is_new] = facts_by_query_.try_emplace(&query);
+  if (is_new) add_row_facts(query, entry->second);
+  for (std::size_t index = 0; index < slots.size(); ++index) {
+    if (const auto key = find_key(query.outputs[index], entry->second))
+      facts.try_emplace(slots[index], *key);
   }
 }
 
@@ -210,6 +281,11 @@ void KeyFactWalker::add_row_facts(const Relation& relation, KeyFacts& facts) {
     for (std::size_t index = 0; values->rows.size() == 1 && index < values->slots.size(); ++index) {
       assign_slot(values->slots[index], values->rows[0][index], facts);
     }
+    if (has_indirect_facts_) assign_value_lists(*values, facts);
+  } else if (const auto* reference = std::get_if<CteRelation>(&relation.node)) {
+    if (has_indirect_facts_ && !reference->scan.is_work_table)
+      add_output_facts(*statement_.ctes[reference->scan.cte_index]->query, reference->scan.slots,
+                       facts);
   } else if (const auto* join = std::get_if<InnerJoin>(&relation.node)) {
     add_conditions(join->conditions, facts);
     for (const RelationPtr& input : join->inputs) add_row_facts(*input, facts);

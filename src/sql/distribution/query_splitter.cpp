@@ -12,13 +12,31 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/distribution/claim_followers.h"
 #include "sql/distribution/claim_tracing.h"
+#include "sql/distribution/derived_tables.h"
 #include "sql/distribution/key_facts.h"
 #include "sql/distribution/row_claims.h"
-#include "sql/functions/routine_calls.h"
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
 namespace {
+
+// Starts no stored value. The code and these fields of an error follow, as stored values.
+constexpr char kErrorTag = static_cast<char>(storage_detail::kSmallNumericTag - 1);
+constexpr auto kErrorFields =
+    std::to_array({&SqlError::message, &SqlError::detail, &SqlError::hint, &SqlError::context,
+                   &SqlError::schema_name, &SqlError::table_name, &SqlError::column_name,
+                   &SqlError::constraint_name, &SqlError::routine});
+
+[[noreturn]] void throw_fragment_error(std::string_view bytes) {
+  Value value;
+  read_stored_value(bytes, value);
+  SqlError error{.sqlstate = intern_sqlstate(value.get_string())};
+  for (const auto field : kErrorFields) {
+    read_stored_value(bytes, value);
+    error.*field = value.get_string();
+  }
+  throw SqlException(std::move(error));
+}
 
 class GatheredRows final : public RowGenerator {
  public:
@@ -26,6 +44,7 @@ class GatheredRows final : public RowGenerator {
 
   bool read_next(std::span<Value> row) override {
     if (unread_bytes_.empty()) return false;
+    if (unread_bytes_.front() == kErrorTag) throw_fragment_error(unread_bytes_.substr(1));
     for (Value& value : row) read_stored_value(unread_bytes_, value);
     return true;
   }
@@ -68,54 +87,35 @@ void collect_slot_references(const ExpressionPtr& expression,
     collect_slot_references(argument, references);
 }
 
-// Returns whether `expression` calls the built-in function `name` or a routine of `volatility`.
-bool has_call(const Expression& expression, std::string_view name, Volatility volatility) {
-  if (expression.volatility == Volatility::kImmutable) return false;
-  check_stack_depth();
-  if (const Function* function = expression.function;
-      function != nullptr &&
-      (is_routine_caller(*function) ? function->volatility == volatility : function->name == name))
-    return true;
-  return std::ranges::any_of(expression.arguments, [&](const ExpressionPtr& argument) {
-    return has_call(*argument, name, volatility);
-  });
-}
-
-bool may_read_setting(BoundQuery& query) {
-  bool has_read = false;
-  visit_expressions(query, [&](ExpressionPtr& value) {
-    has_read |= has_call(*value, "current_setting", Volatility::kStable);
-  });
-  return has_read;
-}
-
-bool may_change_setting(BoundStatement& statement) {
-  bool has_change = false;
-  const auto visit_value = [&](ExpressionPtr& value) {
-    has_change |= has_call(*value, "set_config", Volatility::kVolatile);
-  };
-  visit_expressions(*statement.query, visit_value);
-  for (const BoundCtePtr& cte : statement.ctes) visit_expressions(*cte->query, visit_value);
-  for (const BoundSubquery& subquery : statement.subqueries)
-    visit_expressions(*subquery.query, visit_value);
-  return has_change;
-}
+enum class SearchDepth : std::uint8_t { kJoins, kDerivedTables };
 
 // Returns a distributed table of which each row of `relation` has exactly one row.
-const TableRelation* find_driving_table(const Relation& relation) {
+const TableRelation* find_driving_table(const Relation& relation, SearchDepth depth) {
   check_stack_depth();
   if (const auto* table = std::get_if<TableRelation>(&relation.node)) {
     return table->table->shard_column != 0 ? table : nullptr;
   }
   if (const auto* join = std::get_if<OuterJoin>(&relation.node)) {
-    return join->kind != JoinKind::kFull ? find_driving_table(*join->left) : nullptr;
+    return join->kind != JoinKind::kFull ? find_driving_table(*join->left, depth) : nullptr;
   }
   if (const auto* join = std::get_if<InnerJoin>(&relation.node)) {
     for (const RelationPtr& input : join->inputs) {
-      if (const TableRelation* table = find_driving_table(*input)) return table;
+      if (const TableRelation* table = find_driving_table(*input, depth)) return table;
     }
   }
-  return nullptr;
+  const BoundQuery* query =
+      depth == SearchDepth::kDerivedTables ? find_plain_derived_query(relation) : nullptr;
+  return query != nullptr ? find_driving_table(*query->from, depth) : nullptr;
+}
+
+// The query of EXISTS needs no column, and only one row.
+void trim_exists_query(BoundQuery& query) {
+  if (!passes_each_row(query) || query.has_locking_clause || query.is_volatile) return;
+  query.outputs = {make_boolean(true)};
+  query.columns = {{{}, TypeId::kBool}};
+  query.order_by.clear();
+  if (get_outer_slots(query).empty())
+    query.limit = make_constant(Value::from_integer(1), TypeId::kInt8);
 }
 
 class QuerySplitter {
@@ -124,6 +124,7 @@ class QuerySplitter {
       : binder_(binder), statement_(binder.statement), part_(part) {}
 
   std::vector<BoundQueryPtr> split_statement() {
+    inline_ctes(binder_);
     choose_claim_method();
     for (const BoundCtePtr& cte : statement_.ctes) split_query(*cte->query);
     split_query(*statement_.query);
@@ -139,7 +140,9 @@ class QuerySplitter {
   // statement reaches it.
   void choose_claim_method() {
     const std::vector<BoundQuery*> queries = list_claiming_queries(binder_);
-    const auto runs_alone = [&](BoundQuery* query) { return can_claim_rows(binder_, *query); };
+    const auto runs_alone = [&](BoundQuery* query) {
+      return query->limit && can_claim_rows(binder_, *query);
+    };
     const auto sole_query = std::ranges::find_if(queries, runs_alone);
     const bool covers_all = queries.size() == 1 && sole_query != queries.end();
     if (covers_all) followers_ = find_followers(binder_, **sole_query);
@@ -148,8 +151,30 @@ class QuerySplitter {
     part_.is_traced =
         !queries.empty() &&
         (!covers_all || (followers_.empty() && is_in_subquery(binder_, **sole_query))) &&
-        can_trace_claims(binder_, queries);
-    if (!part_.is_traced && sole_query != queries.end()) claiming_query_ = *sole_query;
+        may_stop_early(binder_, queries) && can_trace_claims(binder_, queries);
+    if (part_.is_traced) return;
+    if (sole_query != queries.end()) {
+      claiming_query_ = *sole_query;
+    } else {
+      choose_unlimited_claims(queries);
+    }
+  }
+
+  // Without a LIMIT, a query needs quotas only if it can reject rows after they are gathered.
+  void choose_unlimited_claims(const std::vector<BoundQuery*>& queries) {
+    std::vector<BoundQuery*> merged_queries = queries;
+    std::erase_if(merged_queries, [this](const BoundQuery* query) {
+      BoundQuery fragment = make_fragment(*query, query->from, query->conditions);
+      return query->limit || is_partitionable(fragment);
+    });
+    if (merged_queries.empty()) return;
+    const auto sole_query = std::ranges::find_if(
+        merged_queries, [this](BoundQuery* query) { return can_claim_rows(binder_, *query); });
+    const bool runs_alone = sole_query != merged_queries.end();
+    part_.claims_all_rows = true;
+    part_.is_traced =
+        (!runs_alone || merged_queries.size() > 1) && can_trace_claims(binder_, queries);
+    if (!part_.is_traced && runs_alone) claiming_query_ = *sole_query;
   }
 
   // `is_claimed`: each row of `query` is a part of one of a claiming query's.
@@ -169,7 +194,7 @@ class QuerySplitter {
       split_relation(query, query.from, /*is_filtered=*/true, is_claimed);
     } else if (!split_aggregation(query, fragment)) {
       query.conditions.clear();
-      gather_rows(query, query.from, add_limit(query, fragment, is_claimed), is_claimed);
+      gather_rows(query, query.from, add_limit(query, fragment), is_claimed);
     }
     visit_expressions(query, [this](ExpressionPtr& value) { split_subqueries(*value); });
     if (!own_claims.empty()) finish_traced_query(query, own_claims);
@@ -192,7 +217,9 @@ class QuerySplitter {
     for (const ExpressionPtr& argument : expression.arguments) split_subqueries(*argument);
     if (expression.kind == ExpressionKind::kSubquery &&
         split_subquery_indexes_.insert(expression.index).second) {
-      split_query(*statement_.subqueries[expression.index].query);
+      const BoundSubquery& subquery = statement_.subqueries[expression.index];
+      if (subquery.plan.kind == SubqueryKind::kExists) trim_exists_query(*subquery.query);
+      split_query(*subquery.query);
     }
   }
 
@@ -209,8 +236,12 @@ class QuerySplitter {
       return gather_rows(query, relation, std::move(fragment), is_claimed);
     }
     const Overloaded split_node{
-        [&](QueryRelation& node) { split_derived_query(node, is_claimed); },
+        [&](QueryRelation& node) {
+          if (is_filtered) copy_safe_conditions(*node.query, node.slots, query.conditions);
+          split_derived_query(node, is_claimed);
+        },
         [&](SetRelation& node) {
+          if (is_filtered) copy_conditions_to_branches(node, query.conditions);
           split_query(*node.left);
           split_query(*node.right);
         },
@@ -224,6 +255,17 @@ class QuerySplitter {
         },
         [](auto&) {}};
     std::visit(split_node, relation->node);
+  }
+
+  static void copy_conditions_to_branches(SetRelation& node, const ExpressionList& conditions) {
+    if (node.kind != ast::SetOperation::Kind::kUnion || !node.is_all ||
+        node.recursive_cte != nullptr)
+      return;
+    std::vector<Slot> slots;
+    slots.reserve(node.slots.size());
+    for (const TypedSlot& slot : node.slots) slots.push_back(slot.slot);
+    copy_safe_conditions(*node.left, slots, conditions);
+    copy_safe_conditions(*node.right, slots, conditions);
   }
 
   void split_derived_query(QueryRelation& node, bool is_claimed) {
@@ -251,7 +293,8 @@ class QuerySplitter {
 
   // Returns whether the union of the results of `fragment` on each pair is its result on all rows.
   bool is_partitionable(BoundQuery& fragment) {
-    const TableRelation* driver = find_driving_table(*fragment.from);
+    const TableRelation* driver = find_driving_table(*fragment.from, SearchDepth::kJoins);
+    if (driver == nullptr) driver = find_driving_table(*fragment.from, SearchDepth::kDerivedTables);
     if (driver == nullptr || !get_outer_slots(fragment).empty()) return false;
     bool is_local = true;
     visit_expressions(fragment, [&](ExpressionPtr& value) { is_local &= !value->is_volatile(); });
@@ -262,8 +305,7 @@ class QuerySplitter {
             },
         .visit_query =
             [&](BoundQuery& query, const KeyFacts&) {
-              // The fragments run first, with the settings of the statement's start.
-              is_local &= !may_change_setting_ || !may_read_setting(query);
+              is_local &= !setting_changes_.may_affect_query(query);
             },
         .visit_cte = [&] { is_local = false; }};
     KeyFactWalker(statement_, binder_.context.execution.access, visitor)
@@ -276,11 +318,9 @@ class QuerySplitter {
   }
 
   // No pair need send more rows than the query returns.
-  BoundQuery add_limit(const BoundQuery& query, const BoundQuery& fragment, bool is_claimed) {
-    const bool has_claims = is_claimed && find_skipping_table(*fragment.from) != nullptr;
-    if (!query.limit || (query.offset && !has_claims) || has_follower(fragment) ||
-        query.is_aggregated || !query.windows.empty() || !query.generator_levels.empty() ||
-        !query.distinct_keys.empty()) {
+  BoundQuery add_limit(const BoundQuery& query, const BoundQuery& fragment) {
+    if (!query.limit || has_follower(fragment) || query.is_aggregated || !query.windows.empty() ||
+        !query.generator_levels.empty() || !query.distinct_keys.empty()) {
       return fragment;
     }
     const auto has_subquery = [](const SortExpression& key) {
@@ -318,7 +358,8 @@ class QuerySplitter {
       Claim claim{
           .fragment_index = fragments_.size(),
           .pair = add_column(make_constant(Value::from_integer(to_integer(pair)), TypeId::kInt4)),
-          .key = add_column(make_slot(table->get_key_slot(), TypeId::kBytea)),
+          .key = add_column(export_table_value(statement_, *fragment.from, *table,
+                                               make_slot(table->get_key_slot(), TypeId::kBytea))),
           .slots = assigned_slots};
       is_follower ? part_.follower_indexes.push_back(claim.fragment_index)
                   : open_claims_->push_back(std::move(claim));
@@ -384,6 +425,12 @@ class QuerySplitter {
       slots.push_back(statement_.allocate_slot());
     }
     name_columns(fragment);
+    const auto collect_settings = [this](BoundQuery& query, const KeyFacts&) {
+      setting_changes_.collect_watched_settings(query, part_.setting_names);
+    };
+    KeyFactWalker(statement_, binder_.context.execution.access,
+                  {[](const TableRelation&, const KeyFacts&) {}, collect_settings})
+        .walk_query(fragment, {});
     const ExpressionPtr rows = make_literal_reference(binder_, fragments_.size(), TypeId::kBytea);
     fragments_.push_back(std::make_shared<BoundQuery>(std::move(fragment)));
     const ExpressionPtr call = build_call(binder_, get_gather_function(), TypeId::kRecord, {rows});
@@ -393,7 +440,7 @@ class QuerySplitter {
   BinderState& binder_;
   BoundStatement& statement_;
   QueryPart& part_;
-  bool may_change_setting_ = may_change_setting(statement_);
+  SettingChanges setting_changes_{statement_};
   std::vector<BoundQueryPtr> fragments_;
   std::set<std::uint32_t> split_subquery_indexes_;
   const BoundQuery* claiming_query_ = nullptr;  // Null if the statement is traced.
@@ -422,6 +469,14 @@ void select_query_part(BinderState& binder, QueryPart& part) {
   if (!is_for_quotas) return;
   part.is_traced ? remove_statement_effects(binder)
                  : select_claimed_rows(binder, *splitter.get_claiming_query(), claims);
+}
+
+std::string encode_fragment_error(const SqlError& error) {
+  std::string bytes(1, kErrorTag);
+  append_stored_value(bytes, Value::from_string(error.sqlstate.code));
+  for (const auto field : kErrorFields)
+    append_stored_value(bytes, Value::from_string(error.*field));
+  return bytes;
 }
 
 std::vector<const Function*> list_merge_functions() { return {&get_gather_function()}; }

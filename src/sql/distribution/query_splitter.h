@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/binder/binder_state.h"
+#include "sql/distribution/fragment_settings.h"
 
 namespace holdfast::sql {
 
@@ -31,11 +32,17 @@ struct QueryPart {
   std::vector<std::size_t> follower_indexes;  // See claim_followers.h.
   bool is_traced = false;
   bool has_confirmation = false;  // Of kAfterTrace.
+  bool claims_all_rows = false;   // No LIMIT applies, so no other row can replace a lost candidate.
+  SettingNames setting_names;     // For watch_fragment_settings().
 };
 
 // Replaces the statement's query with `part`. Equal catalogs give equal parts. Precondition: the
 // statement is a query or a plain INSERT, and has no literal parameters.
 void select_query_part(BinderState& binder, QueryPart& part);
+
+// Returns what replaces a fragment's rows, so that the statement fails with `error` if it reads
+// them.
+std::string encode_fragment_error(const SqlError& error);
 
 std::vector<const Function*> list_merge_functions();
 

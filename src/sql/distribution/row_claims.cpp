@@ -6,6 +6,7 @@
 #include "common/fiber.h"
 #include "sql/binder/call_builder.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/distribution/derived_tables.h"
 #include "sql/distribution/key_facts.h"
 
 namespace holdfast::sql {
@@ -36,6 +37,8 @@ const TableRelation* find_skipping_table(const Relation& relation) {
   check_stack_depth();
   if (const auto* table = std::get_if<TableRelation>(&relation.node))
     return is_skipping_locked(*table) ? table : nullptr;
+  if (const BoundQuery* query = find_plain_derived_query(relation))
+    return find_skipping_table(*query->from);
   if (const auto* join = std::get_if<OuterJoin>(&relation.node))
     return join->kind != JoinKind::kFull ? find_skipping_table(*join->left) : nullptr;
   if (const auto* join = std::get_if<InnerJoin>(&relation.node)) {
@@ -83,8 +86,8 @@ bool passes_each_row(const BoundQuery& query) {
 
 bool can_claim_rows(BinderState& binder, BoundQuery& query) {
   BoundStatement& statement = binder.statement;
-  if (!query.has_locking_clause || !query.limit || !query.generator_levels.empty() ||
-      query.has_write() || !query.correlated_ctes.empty() || !get_outer_slots(query).empty())
+  if (!query.has_locking_clause || !query.generator_levels.empty() || query.has_write() ||
+      !query.correlated_ctes.empty() || !get_outer_slots(query).empty())
     return false;
   // A volatile condition could reject the locked rows in the last run. Any order of them is valid.
   BoundQuery input{.from = query.from,
@@ -114,9 +117,12 @@ ExpressionPtr make_consumed_row_count(BinderState& binder, const BoundQuery& que
   const auto clamp_count = [&](ExpressionPtr count) {
     return make_expression(ExpressionKind::kLeast, TypeId::kInt8, {std::move(count), max_count});
   };
-  return build_operator_call(binder, "+", clamp_count(query.limit),
-                             clamp_count(make_expression(ExpressionKind::kGreatest, TypeId::kInt8,
-                                                         {query.offset, make_count(0)})));
+  const ExpressionPtr sum =
+      build_operator_call(binder, "+", clamp_count(query.limit),
+                          clamp_count(make_expression(ExpressionKind::kGreatest, TypeId::kInt8,
+                                                      {query.offset, make_count(0)})));
+  const ExpressionPtr is_zero = build_operator_call(binder, "=", query.limit, make_count(0));
+  return make_expression(ExpressionKind::kCase, TypeId::kInt8, {is_zero, make_count(0), sum});
 }
 
 void apply_quota(BinderState& binder, BoundQuery& fragment, bool is_traced) {
@@ -143,7 +149,7 @@ void apply_quota(BinderState& binder, BoundQuery& fragment, bool is_traced) {
 void select_claimed_rows(BinderState& binder, const BoundQuery& query,
                          std::span<const Claim> claims) {
   auto selection = std::make_shared<BoundQuery>(query);
-  selection->limit = make_consumed_row_count(binder, query);
+  if (query.limit) selection->limit = make_consumed_row_count(binder, query);
   selection->offset = nullptr;
   selection->outputs.clear();
   selection->columns.clear();

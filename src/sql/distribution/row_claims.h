@@ -28,12 +28,12 @@ std::vector<BoundQuery*> list_claiming_queries(BinderState& binder);
 // Returns whether `query` is, or is a part of, a subquery of an expression.
 [[nodiscard]] bool is_in_subquery(BinderState& binder, const BoundQuery& query);
 
-// Returns whether `query` has a locking clause and a LIMIT, and can run alone and repeatedly.
+// Returns whether `query` has a locking clause, and can run alone and repeatedly.
 [[nodiscard]] bool can_claim_rows(BinderState& binder, BoundQuery& query);
 // Returns whether `query` returns one row for each of its input that meets its conditions.
 [[nodiscard]] bool passes_each_row(const BoundQuery& query);
 
-// Returns the sum of the LIMIT and the OFFSET. Precondition: `query` has a LIMIT.
+// Returns the sum of the LIMIT and the OFFSET, or 0 for LIMIT 0. Precondition: `query` has a LIMIT.
 ExpressionPtr make_consumed_row_count(BinderState& binder, const BoundQuery& query);
 
 // Makes the `fragment` of a Claim lock only a quota, which is given by two literals: a row count,

@@ -29,9 +29,10 @@ const ShardMap& lock_shard_if_owned(ShardNumber shard, const ExecutionContext& c
 }
 
 // The rows of a copied `table` without a primary key are in the order of their insertion if one
-// pair numbers them.
+// pair numbers them. That yields to a shard key which has selected another pair.
 void keep_insertion_order(const TableDefinition& table, DistributionContext& distribution) {
-  if (table.find_primary_key() == nullptr && distribution.is_origin() && !distribution.is_copying)
+  if (table.find_primary_key() == nullptr && distribution.is_origin() && !distribution.is_copying &&
+      !distribution.is_redirected())
     distribution.require_pair(kFirstPair);
 }
 

@@ -8,6 +8,7 @@
 #include "common/digest.h"
 #include "sql/distribution/paged_scan.h"
 #include "sql/distribution/query_splitter.h"
+#include "sql/executor/evaluator.h"
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
@@ -54,6 +55,20 @@ void run_without_keeping_locks(PreparedPlan& plan, std::span<const Value> parame
     locks.set_savepoint_number(SavepointNumber{UINT64_MAX});  // That of provisional locks.
     plan.run_step(parameters, {}, context, sink, {});
   });
+}
+
+// The statement may never reach a subquery, so an error of its fragment waits until it does.
+std::string run_conditional_fragment(PreparedPlan& plan, std::span<const Value> parameters,
+                                     ExecutionContext& context, EncodingSink& sink) {
+  try {
+    plan.run_step(parameters, {}, context, sink, {});
+  } catch (const SqlException& exception) {
+    if (!is_data_error(exception) ||
+        exception.get_error().sqlstate == sqlstate::kProgramLimitExceeded)
+      throw;
+    return sink.take_rows() + encode_fragment_error(exception.get_error());
+  }
+  return sink.take_rows();
 }
 
 bool locks_all_candidates(const RowQuotas& quotas) {
@@ -125,8 +140,11 @@ PreparedPlanPtr require_traced_rows(const SplitPlan& plan, std::span<const Value
     return plan.merge_plan;
   if (distribution.row_quotas.empty()) trace_statement(plan, parameters, rows, context);
   const auto include_row = [](const DistributionContext::ConsumedRow&) { return true; };
-  if (!std::ranges::includes(hash_claim_rows(plan, rows, context, include_row),
-                             distribution.row_quotas[distribution.get_own_pair()].row_hashes))
+  const std::vector<std::uint64_t> locked_hashes =
+      hash_claim_rows(plan, rows, context, include_row);
+  const auto& traced_hashes = distribution.row_quotas[distribution.get_own_pair()].row_hashes;
+  if (!std::ranges::includes(locked_hashes, traced_hashes) &&
+      !(plan.claims_all_rows && std::ranges::includes(traced_hashes, locked_hashes)))
     distribution.require_rows_again({}, context);
   return plan.traced_merge_plan;
 }
@@ -156,6 +174,10 @@ std::vector<std::string> SplitPlan::run_fragments(std::span<const Value> paramet
   for (std::size_t index = 0; index < fragment_plans.size(); ++index) {
     if (std::ranges::count(follower_indexes, index) > 0) continue;
     const auto claim = std::ranges::find(claim_indexes, index);
+    if (claim == claim_indexes.end() && !merge_plan->get_plan().subqueries.empty()) {
+      rows[index] = run_conditional_fragment(*fragment_plans[index], parameters, context, sink);
+      continue;
+    }
     if (claim == claim_indexes.end() || locks_all_candidates(quotas)) {
       fragment_plans[index]->run_step(parameters, {}, context, sink, {});
     } else if (quotas.empty()) {
@@ -188,6 +210,7 @@ PreparedPlanPtr SplitPlan::require_locked_rows(std::span<const Value> parameters
                                                ExecutionContext& context) const {
   if (!quota_merge_plan) return merge_plan;
   if (traced_merge_plan) return require_traced_rows(*this, parameters, rows, context);
+  if (claims_all_rows && !context.distribution->row_quotas.empty()) return merge_plan;
   QuotaSink sink;
   quota_merge_plan->run_step(parameters, rows, context, sink, {});
   DistributionContext& distribution = *context.distribution;
@@ -220,6 +243,8 @@ std::shared_ptr<const SplitPlan> get_split_plan(const StatementData& statement,
     part.fragment_index = plan.fragment_plans.size();
     plan.fragment_plans.push_back(plan_part());
   }
+  plan.claims_all_rows = part.claims_all_rows;
+  plan.setting_names = part.setting_names;
   plan.claim_indexes = part.claim_indexes;
   plan.follower_indexes = part.follower_indexes;
   if (!plan.claim_indexes.empty()) {

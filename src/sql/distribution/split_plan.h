@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/cache/plan_cache.h"
+#include "sql/distribution/fragment_settings.h"
 
 namespace holdfast::sql {
 
@@ -28,7 +29,7 @@ class EncodingSink final : public RowSink {
 
 // The plans of the parts of one query; see query_splitter.h.
 //
-// With SKIP LOCKED and LIMIT, a pair must not keep rows locked that the query does not return. So
+// With SKIP LOCKED, a pair must not keep rows locked that the query does not return. So
 // each first sends its candidates without keeping their locks. The origin finds which of them the
 // query would consume, and the pairs then lock these *quotas*. A pair that can apply the LIMIT
 // itself locks that many of its first rows, and any other the rows with those keys.
@@ -41,7 +42,9 @@ struct SplitPlan {
   std::map<std::size_t, PreparedPlanPtr> quota_fragment_plans;  // By the index of their fragment.
   PreparedPlanPtr quota_merge_plan;                             // Null unless there is one.
   PreparedPlanPtr traced_merge_plan;  // Null unless it is traced. It reads the locked quotas.
-  bool has_confirmation = false;      // See QueryPart for these three.
+  bool has_confirmation = false;      // See QueryPart for the remaining fields.
+  bool claims_all_rows = false;
+  SettingNames setting_names;
   std::vector<std::size_t> claim_indexes;
   std::vector<std::size_t> follower_indexes;
 

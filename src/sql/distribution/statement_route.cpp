@@ -6,12 +6,17 @@
 #include <set>
 
 #include "common/fiber.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/key_facts.h"
 #include "sql/distribution/local_objects.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/row_format.h"
 #include "sql/planner/plan.h"
+#include "sql/planner/plan_encoding.h"
+#include "sql/planner/planner.h"
+#include "sql/routing_refusal.h"
+#include "sql/types/type_info.h"
 
 namespace holdfast::sql {
 namespace {
@@ -124,7 +129,20 @@ class KeyEvaluator {
                std::span<const Value> literals, ExecutionContext& context)
       : plan_(plan), parameters_(parameters), literals_(literals), context_(context) {}
 
-  [[nodiscard]] Value evaluate_key(const Expression& key) const {
+  // An invalid conditional key is NULL. It gives the statement no row either, but at most an error.
+  [[nodiscard]] Value evaluate_key(const KeyExpression& key) const {
+    try {
+      return evaluate_value(*key.value);
+    } catch (const SqlException& exception) {
+      if (!key.is_conditional || !is_data_error(exception) ||
+          is_routing_refusal(exception.get_error()))
+        throw;
+    }
+    return {};
+  }
+
+ private:
+  [[nodiscard]] Value evaluate_value(const Expression& key) const {
     if (key.kind == ExpressionKind::kConstant) return key.constant;
     if (key.kind == ExpressionKind::kParameter) {
       return key.index < parameters_.size() ? parameters_[key.index]
@@ -137,7 +155,6 @@ class KeyEvaluator {
     return evaluator.evaluate_expression(key);
   }
 
- private:
   const StatementPlan& plan_;
   std::span<const Value> parameters_;
   std::span<const Value> literals_;
@@ -149,7 +166,7 @@ std::optional<ShardList> find_key_shards(std::span<const KeyExpression> keys,
                                          const KeyEvaluator& evaluator, const ShardMap& map) {
   ShardList shards;
   for (const KeyExpression& key : keys) {
-    const Value value = evaluator.evaluate_key(*key.value);
+    const Value value = evaluator.evaluate_key(key);
     if (value.is_null()) continue;
     for (const Value& element : key.is_array ? value.get_elements() : std::span(&value, 1)) {
       if (element.is_null()) continue;
@@ -163,40 +180,54 @@ std::optional<ShardList> find_key_shards(std::span<const KeyExpression> keys,
   return shards;
 }
 
-bool may_depend_on_setting(const KeyExpression& key) {
+bool is_computed(const KeyExpression& key) {
   return key.value->kind != ExpressionKind::kConstant &&
-         key.value->kind != ExpressionKind::kParameter &&
-         key.value->volatility != Volatility::kImmutable;
+         key.value->kind != ExpressionKind::kParameter;
 }
 
-// The statement evaluates its keys again, perhaps after one of its functions has changed a setting.
-void watch_keys(const StatementRoute& route, const StatementPlan& plan,
-                std::span<const Value> parameters, std::span<const Value> literals,
-                const ExecutionContext& context) {
-  const auto check_keys =
-      [&plan, keys = route.keys, parameters = Row(parameters.begin(), parameters.end()),
-       literals = Row(literals.begin(), literals.end())](ExecutionContext& statement_context) {
-        DistributionContext& distribution = *statement_context.distribution;
-        const auto is_own_shard = [&](ShardNumber shard) {
-          return distribution.lock_shard(shard, statement_context).get_owner(shard) ==
-                 distribution.get_own_pair();
-        };
-        const ShardMap& map = distribution.get_step_map(statement_context);
-        std::optional<ShardList> shards;
-        try {
-          shards = find_key_shards(
-              keys, KeyEvaluator(plan, parameters, literals, statement_context), map);
-        } catch (const SqlException& exception) {
-          // A setting without a valid value gives the statement no row either, but this same error.
-          const SqlState state = exception.get_error().sqlstate;
-          if (state.code.starts_with("22") || state == sqlstate::kUndefinedObject) return;
-          throw;
-        }
-        if (shards && std::ranges::all_of(*shards, is_own_shard)) return;
-        throw_not_distributable("changing a setting on which a shard key of the statement depends",
-                                "Change the setting in an earlier statement.");
-      };
-  context.distribution->set_key_check(plan, context, check_keys);
+bool may_depend_on_setting(const KeyExpression& key) {
+  return is_computed(key) && !is_immutable(key.value);
+}
+
+// Returns a function that throws 0A000 unless all `keys` are on this pair.
+std::function<void(ExecutionContext&)> make_key_check(std::vector<KeyExpression> keys,
+                                                      const StatementPlan& plan,
+                                                      std::span<const Value> parameters,
+                                                      std::span<const Value> literals) {
+  // A setting may lack a valid value for a moment.
+  for (KeyExpression& key : keys) key.is_conditional = true;
+  return [&plan, keys = std::move(keys), parameters = Row(parameters.begin(), parameters.end()),
+          literals = Row(literals.begin(), literals.end())](ExecutionContext& context) {
+    DistributionContext& distribution = *context.distribution;
+    const auto is_own_shard = [&](ShardNumber shard) {
+      return distribution.lock_shard(shard, context).get_owner(shard) ==
+             distribution.get_own_pair();
+    };
+    const std::optional<ShardList> shards =
+        find_key_shards(keys, KeyEvaluator(plan, parameters, literals, context),
+                        distribution.get_step_map(context));
+    if (shards && std::ranges::all_of(*shards, is_own_shard)) return;
+    throw_not_distributable("changing a setting on which a shard key of the statement depends",
+                            "Change the setting before the statement starts.");
+  };
+}
+
+// Replaces the keys of `route` if every table has one by KeyFactWalker::enable_indirect_facts().
+void find_indirect_keys(BoundStatement& statement, DataAccess& access, StatementRoute& route) {
+  std::vector<KeyExpression> keys;
+  bool has_all_keys = true;
+  KeyFactWalker walker(
+      statement, access, {[&](const TableRelation& relation, const KeyFacts& facts) {
+        if (relation.table->shard_column == 0) return;
+        const auto fact = facts.find(relation.get_column_slot(relation.table->shard_column));
+        has_all_keys &= fact != facts.end();
+        if (has_all_keys) keys.emplace_back(fact->second).is_conditional = walker.is_in_subquery();
+      }});
+  walker.enable_indirect_facts();
+  walker.walk_statement();
+  if (!has_all_keys) return;
+  route.keys = std::move(keys);
+  route.keyless_table = nullptr;
 }
 
 }  // namespace
@@ -204,6 +235,7 @@ void watch_keys(const StatementRoute& route, const StatementPlan& plan,
 StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
   StatementRoute route{.local_object_name = find_local_object(statement, access),
                        .is_volatile = statement.query->is_volatile};
+  std::optional<KeyFactWalker> walker;
   const auto visit_table = [&](const TableRelation& relation, const KeyFacts& facts) {
     const TablePtr& table = relation.table;
     route.locks_copied_rows |= table->shard_column == 0 && relation.lock;
@@ -216,7 +248,7 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
     if (!route.first_table) route.first_table = table;
     const auto fact = facts.find(relation.get_column_slot(table->shard_column));
     if (fact != facts.end()) {
-      route.keys.push_back(fact->second);
+      route.keys.emplace_back(fact->second).is_conditional = walker->is_in_subquery();
     } else if (!route.keyless_table) {
       route.keyless_table = table;
     }
@@ -232,7 +264,9 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
       route.inserted_key = find_inserted_key(query, *insert, facts);
     }
   };
-  KeyFactWalker(statement, access, {visit_table, visit_query}).walk_statement();
+  walker.emplace(statement, access, KeyFactWalker::Visitor{visit_table, visit_query})
+      .walk_statement();
+  if (route.keyless_table) find_indirect_keys(statement, access, route);
   route.locks_copied_rows &= has_locking_clause;  // A write locks every copy.
   route.is_plain_insert =
       std::holds_alternative<InsertNode>(statement.query->write) && !has_writing_cte(statement);
@@ -276,17 +310,24 @@ std::optional<ShardList> require_key_owner(const StatementRoute& route, const St
     return ShardList();
   }
   if (route.keyless_table) return std::nullopt;
+  // The key of a view may call functions, whose errors and notices the role must not see.
+  const KeyExpression inserted_key{.value = route.inserted_key, .is_conditional = true};
+  if (std::ranges::any_of(route.keys, is_computed) ||
+      (inserted_key.value && is_computed(inserted_key)))
+    check_all_privileges(context, plan.required_privileges);
   const KeyEvaluator evaluator(plan, parameters, literals, context);
   const ShardMap& map = distribution.get_step_map(context);
   std::optional<ShardList> shards = find_key_shards(route.keys, evaluator, map);
   if (!shards) return std::nullopt;
+  // The statement evaluates its keys again, perhaps after a function has changed a setting.
   if (std::ranges::any_of(route.keys, may_depend_on_setting))
-    watch_keys(route, plan, parameters, literals, context);
+    distribution.set_key_check(plan, context,
+                               make_key_check(route.keys, plan, parameters, literals));
   if (!shards->empty()) {
     distribution.require_owner(shards->front(), map);
   } else if (context.caller == nullptr) {
     // These choices only save work, so they yield to a function that needs another pair.
-    const Value key = route.inserted_key ? evaluator.evaluate_key(*route.inserted_key) : Value();
+    const Value key = route.inserted_key ? evaluator.evaluate_key(inserted_key) : Value();
     if (!key.is_null()) {
       const ShardNumber shard = hash_shard_key(key);
       if (!distribution.is_redirected()) distribution.require_owner(shard, map);
@@ -300,6 +341,28 @@ std::optional<ShardList> require_key_owner(const StatementRoute& route, const St
   return shards;
 }
 
+// The keys are the outputs of a plan without operators.
+std::string encode_stable_keys(const StatementRoute& route, const StatementPlan& plan) {
+  if (route.keyless_table || std::ranges::none_of(route.keys, may_depend_on_setting)) return {};
+  StatementPlan key_plan{.slot_count = plan.slot_count, .can_pause = true};
+  for (const KeyExpression& key : route.keys) {
+    if (may_depend_on_setting(key)) key_plan.root.outputs.push_back(key.value);
+  }
+  return encode_plan(key_plan, [] {});
+}
+
+void check_stable_keys(std::string_view encoded_keys, const StatementPlan& plan,
+                       std::span<const Value> parameters, std::span<const Value> literals,
+                       ExecutionContext& context) {
+  const StatementPlanPtr key_plan = decode_plan(encoded_keys, [] {});
+  std::vector<KeyExpression> keys;
+  for (const ExpressionPtr& value : key_plan->root.outputs)
+    keys.push_back({.value = value, .is_array = is_array_type(value->type_id)});
+  auto check_keys = make_key_check(std::move(keys), plan, parameters, literals);
+  check_keys(context);
+  context.distribution->set_key_check(plan, context, std::move(check_keys));
+}
+
 bool has_cascaded_statement_trigger(const StatementRoute& route, ExecutionContext& context) {
   return CascadeWalker(context).reaches_statement_trigger(*route.written_table,
                                                           route.assigned_columns);
@@ -308,9 +371,8 @@ bool has_cascaded_statement_trigger(const StatementRoute& route, ExecutionContex
 void throw_missing_key(const StatementRoute& route) {
   const TableDefinition& table = *(route.keyless_table ? route.keyless_table : route.first_table);
   const std::string& column_name = table.get_column(table.shard_column).name;
-  throw SqlException(
-      {.sqlstate = sqlstate::kFeatureNotSupported,
-       .message =
+  throw_routing_refusal(
+      {.message =
            route.keyless_table
                ? fmt::format(R"(statement needs an equality on shard key "{}" of table "{}")",
                              column_name, table.name)

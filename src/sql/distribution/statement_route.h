@@ -17,7 +17,8 @@ struct StatementPlan;
 // Reads no row, and has one value throughout an execution.
 struct KeyExpression {
   ExpressionPtr value;
-  bool is_array = false;  // The key is one of its elements.
+  bool is_array = false;        // The key is one of its elements.
+  bool is_conditional = false;  // The statement may never evaluate it, so it may be invalid.
 };
 
 struct StatementRoute {
@@ -55,6 +56,14 @@ std::optional<KeyParameter> find_key_parameter(const StatementRoute& route,
                                                          std::span<const Value> parameters,
                                                          std::span<const Value> literals,
                                                          ExecutionContext& context);
+
+// An open query evaluates its keys in later steps, by which a setting may have changed. Returns the
+// keys that can depend on one, or an empty string.
+std::string encode_stable_keys(const StatementRoute& route, const StatementPlan& plan);
+// Precedes such a step of `plan`. Throws 0A000 if a key is, or then comes to be, on another pair.
+void check_stable_keys(std::string_view encoded_keys, const StatementPlan& plan,
+                       std::span<const Value> parameters, std::span<const Value> literals,
+                       ExecutionContext& context);
 
 // Returns whether a foreign key action of a partitionable write can fire a trigger that must see
 // the whole statement.

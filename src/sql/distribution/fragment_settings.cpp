@@ -1,0 +1,112 @@
+#include "sql/distribution/fragment_settings.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "common/fiber.h"
+#include "sql/distribution/distribution_context.h"
+#include "sql/functions/routine_calls.h"
+
+namespace holdfast::sql {
+namespace {
+
+struct SettingReads {
+  bool may_read_any = false;  // By current_setting or a routine.
+  SettingNames names;         // Of other built-in functions.
+};
+
+void add_function_reads(const Function& function, SettingReads& reads) {
+  constexpr auto kIndependentNames =
+      std::to_array<std::string_view>({"now", "transaction_timestamp", "statement_timestamp"});
+  const std::string_view name = function.name;
+  if (is_routine_caller(function) || name == "current_setting") {
+    reads.may_read_any = true;
+  } else if (name.ends_with("_user") || name.starts_with("has_") || name == "pg_has_role" ||
+             name == "row_security_active") {
+    reads.names.insert({"role", "session_authorization"});
+  } else if (name.starts_with("current_schema") || name.starts_with("reg") ||
+             name.starts_with("to_reg")) {
+    reads.names.insert("search_path");
+  } else if (std::ranges::count(kIndependentNames, name) == 0) {
+    reads.names.insert({"timezone", "datestyle", "intervalstyle", "extra_float_digits",
+                        "bytea_output", "default_text_search_config"});
+  }
+}
+
+void add_expression_reads(const Expression& expression, SettingReads& reads) {
+  if (expression.volatility == Volatility::kImmutable) return;
+  check_stack_depth();
+  if (expression.function != nullptr && expression.function->volatility == Volatility::kStable)
+    add_function_reads(*expression.function, reads);
+  for (const ExpressionPtr& argument : expression.arguments) add_expression_reads(*argument, reads);
+}
+
+SettingReads find_setting_reads(BoundQuery& query) {
+  SettingReads reads;
+  visit_expressions(query, [&](ExpressionPtr& value) { add_expression_reads(*value, reads); });
+  return reads;
+}
+
+bool has_before_statement_trigger(const BoundQuery& query) {
+  const auto* insert = std::get_if<InsertNode>(&query.write);
+  return insert != nullptr && std::ranges::any_of(insert->write_plan->table->triggers,
+                                                  [](const TriggerDefinition& trigger) {
+                                                    return !trigger.is_row_level &&
+                                                           trigger.timing == TriggerTiming::kBefore;
+                                                  });
+}
+
+}  // namespace
+
+SettingChanges::SettingChanges(BoundStatement& statement)
+    : may_change_setting_(has_before_statement_trigger(*statement.query)) {
+  const auto visit_value = [this](ExpressionPtr& value) { visit_calls(*value); };
+  visit_expressions(*statement.query, visit_value);
+  for (const BoundCtePtr& cte : statement.ctes) visit_expressions(*cte->query, visit_value);
+  for (const BoundSubquery& subquery : statement.subqueries)
+    visit_expressions(*subquery.query, visit_value);
+}
+
+void SettingChanges::visit_calls(const Expression& expression) {
+  if (!expression.is_volatile()) return;
+  check_stack_depth();
+  for (const ExpressionPtr& argument : expression.arguments) visit_calls(*argument);
+  const Function* function = expression.function;
+  if (function == nullptr) return;
+  if (is_routine_caller(*function)) {
+    may_change_setting_ |= function->volatility == Volatility::kVolatile;
+  } else if (function->name == "set_config") {
+    const Expression& name = *expression.arguments[0];
+    may_change_setting_ = true;
+    sets_builtin_setting_ |= name.kind != ExpressionKind::kConstant || name.constant.is_null() ||
+                             name.constant.get_string().find('.') == std::string_view::npos;
+  }
+}
+
+bool SettingChanges::may_affect_query(BoundQuery& query) const {
+  if (!may_change_setting_) return false;
+  const SettingReads reads = find_setting_reads(query);
+  return reads.may_read_any || (sets_builtin_setting_ && !reads.names.empty());
+}
+
+void SettingChanges::collect_watched_settings(BoundQuery& query, SettingNames& names) const {
+  if (may_change_setting_) names.merge(find_setting_reads(query).names);
+}
+
+void watch_fragment_settings(const SettingNames& names, const StatementPlan& merge_plan,
+                             ExecutionContext& context) {
+  if (names.empty()) return;
+  std::map<std::string, std::optional<std::string>> values;
+  for (const std::string& name : names) values[name] = context.session.get_setting(name);
+  const auto check_values = [values = std::move(values)](ExecutionContext& statement_context) {
+    for (const auto& [name, value] : values) {
+      if (statement_context.session.get_setting(name) == value) continue;
+      throw_not_distributable("changing a setting that the other pairs have used for the statement",
+                              "Change \"" + name + "\" before the statement starts.");
+    }
+  };
+  context.distribution->set_key_check(merge_plan, context, check_values);
+}
+
+}  // namespace holdfast::sql

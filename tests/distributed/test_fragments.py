@@ -1,0 +1,188 @@
+"""What each pair runs of a query that has no shard key."""
+
+import pytest
+from distributed_database import SEAT_COUNT
+from postgres_tools import query_column, query_value
+from psycopg import errors
+
+
+@pytest.fixture
+def connection(database):
+    with database.open_connection() as connection:
+        connection.execute(
+            """CREATE SCHEMA fragment_tests; SET search_path = fragment_tests, public;
+            CREATE ROLE viewer; GRANT USAGE ON SCHEMA fragment_tests TO viewer;
+            GRANT ALL ON seats TO viewer;
+            CREATE VIEW free_seats AS SELECT * FROM seats WHERE owner IS NULL"""
+        )
+        yield connection
+        connection.rollback()
+        connection.execute(
+            """RESET ROLE; DROP SCHEMA fragment_tests CASCADE;
+            REVOKE ALL ON seats FROM viewer; DROP ROLE viewer"""
+        )
+
+
+def add_policy(connection, condition):
+    connection.execute(
+        f"""ALTER TABLE seats ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY visible ON seats USING ({condition}); SET ROLE viewer"""
+    )
+
+
+def count_locked_seats(database):
+    with database.open_connection() as observer:
+        return SEAT_COUNT - observer.execute("SELECT FROM seats FOR KEY SHARE SKIP LOCKED").rowcount
+
+
+def test_explain_runs_no_fragment(database, connection):
+    connection.execute("BEGIN")
+    lines = query_column(connection, "EXPLAIN SELECT * FROM seats WHERE seat = 1 FOR UPDATE")
+    assert count_locked_seats(database) == 0
+    assert "Gathered Rows $1, on every pair:" in lines
+    lines = query_column(connection, "EXPLAIN ANALYZE SELECT * FROM seats WHERE seat = 1")
+    assert "Actual Rows: 60" in lines
+
+
+# All rows of `padded_seats` have 60 MB, which exceeds what a statement may move.
+@pytest.mark.parametrize(
+    "query, row_count",
+    [
+        ("SELECT * FROM padded_seats WHERE service_id + 0 = 7", 5),
+        ("SELECT count(padding) FROM padded_seats", 1),
+        ("SELECT * FROM padded_seats ORDER BY seat LIMIT 2 OFFSET 1", 2),
+        ("SELECT WHERE EXISTS (SELECT * FROM padded_seats)", 1),
+        ("WITH s AS (TABLE padded_seats) SELECT * FROM s WHERE service_id + 0 = 7", 5),
+        ("SELECT * FROM (TABLE padded_seats ORDER BY seat) s WHERE service_id < 2", 5),
+        ("SELECT * FROM (TABLE padded_seats UNION ALL TABLE padded_seats) s WHERE seat > 5", 0),
+    ],
+)
+def test_each_pair_filters_the_rows_of_a_view(connection, query, row_count):
+    connection.execute(
+        """CREATE VIEW padded_seats AS
+            SELECT *, repeat('x', 200000 + seat) padding FROM seats WHERE seat > 0"""
+    )
+    assert connection.execute(query).rowcount == row_count
+
+
+def test_each_pair_applies_a_policy_before_the_conditions(connection):
+    add_policy(connection, "seat <> 3")
+    query = "SELECT count(*) FROM seats WHERE 1 / (seat - 3) = 1"
+    assert query_value(connection, query) == 60
+    plan = "\n".join(query_column(connection, f"EXPLAIN {query}"))
+    assert "Aggregate" in plan.partition("on every pair:")[2]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT * FROM v a LEFT JOIN v b ON b.service_id = a.service_id AND b.seat = a.seat + 3",
+        "SELECT * FROM v a JOIN v b ON b.service_id = a.seat WHERE a.service_id < 9",
+        "SELECT * FROM (VALUES (1), (9)) n (seat) LEFT JOIN v USING (seat) WHERE twice IS NULL",
+        "SELECT * FROM v a FULL JOIN v b ON a.service_id = b.service_id AND a.seat = b.twice",
+        "SELECT seat, count(*), sum(twice) FROM v GROUP BY 1 HAVING min(service_id) < 3",
+        "SELECT * FROM (SELECT seat, count(*) n FROM v GROUP BY 1) s WHERE seat > 1 AND n > 50",
+        "SELECT * FROM (SELECT count(*) n FROM v) s WHERE n < 200",
+        "SELECT * FROM (SELECT seat, count(*) FROM v GROUP BY ROLLUP (1)) s WHERE seat IS NULL",
+        "SELECT * FROM (SELECT * FROM v ORDER BY 1, 2 LIMIT 9) s WHERE seat = 2",
+        "SELECT * FROM (SELECT *, rank() OVER (ORDER BY seat) FROM v) s WHERE seat = 2",
+        "SELECT * FROM v ORDER BY twice DESC, 1 LIMIT 3 OFFSET 58",
+        "SELECT * FROM v a WHERE NOT EXISTS (SELECT * FROM v WHERE service_id = a.twice * 7)",
+        "SELECT * FROM v a, LATERAL (SELECT * FROM v WHERE service_id = a.twice LIMIT 0) b",
+        """WITH a AS (TABLE v), b AS (SELECT * FROM a WHERE seat = 2), c AS (TABLE b)
+           SELECT * FROM c JOIN c d USING (service_id)""",
+        """WITH RECURSIVE a AS (TABLE v), r (n) AS
+               (SELECT 1 UNION SELECT twice FROM r JOIN a ON seat = n) TABLE r""",
+        "SELECT * FROM (TABLE v UNION ALL SELECT 1, 2, 3) s WHERE twice < 4 AND service_id < 9",
+    ],
+)
+def test_view_has_the_rows_of_one_on_a_copied_table(connection, query):
+    connection.execute("CREATE TABLE copied_seats AS TABLE seats")
+    results = []
+    for table in ("seats", "copied_seats"):
+        connection.execute(
+            f"""CREATE OR REPLACE VIEW v AS
+                SELECT service_id, seat, 2 * seat twice FROM {table} WHERE seat <> 3"""
+        )
+        results.append(sorted(connection.execute(query), key=repr))
+    assert results[0] == results[1]
+
+
+@pytest.mark.parametrize(
+    "clauses, row_count",
+    [
+        ("free_seats s WHERE seat = 1", 60),
+        ("free_seats s WHERE seat = 1 LIMIT 2", 2),
+        ("free_seats s JOIN (VALUES (1), (2)) v (seat) USING (seat) WHERE service_id < 9", 16),
+        ("seats s WHERE service_id IN (SELECT id FROM selected_services)", 10),
+        ("free_seats s JOIN selected_services ON id = seat + 6", 120),
+        ("seats s WHERE seat = 1 + (random() * 0)::int", 60),
+        ("seats s LIMIT 0 OFFSET 2", 0),
+    ],
+)
+@pytest.mark.parametrize("has_policy", [False, True])
+def test_skip_locked_locks_only_the_returned_rows(
+    database, connection, clauses, row_count, has_policy
+):
+    connection.execute(
+        """CREATE TABLE selected_services (key int PRIMARY KEY, id int);
+        SELECT create_distributed_table('selected_services', 'key');
+        INSERT INTO selected_services VALUES (1, 7), (2, 8);
+        GRANT ALL ON selected_services, free_seats TO viewer"""
+    )
+    if has_policy:
+        add_policy(connection, "seat > 0")
+    connection.execute("BEGIN")
+    query = f"SELECT s.* FROM {clauses} FOR UPDATE OF s SKIP LOCKED"
+    assert connection.execute(query).rowcount == row_count
+    assert count_locked_seats(database) == row_count
+
+
+def test_error_of_a_subquery_waits_until_it_is_reached(connection):
+    query = """SELECT EXISTS (SELECT FROM seats WHERE seat = {})
+        OR (SELECT count(*) > 0 FROM seats WHERE 1 / (seat - 3) = 0)"""
+    assert query_value(connection, query.format(1)) is True
+    with pytest.raises(errors.DivisionByZero):
+        connection.execute(query.format(9))
+
+
+def test_condition_reads_the_setting_of_a_statement_trigger(connection):
+    connection.execute(
+        """CREATE TABLE batch (seat int); SET app.seat = 1;
+        CREATE FUNCTION choose_seat() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN SET LOCAL app.seat = 2; RETURN NULL; END $$;
+        CREATE TRIGGER choose BEFORE INSERT ON batch EXECUTE FUNCTION choose_seat()"""
+    )
+    statement = """INSERT INTO batch SELECT max(seat) FROM seats
+        WHERE seat = current_setting('app.seat')::int RETURNING seat"""
+    assert query_value(connection, statement) == 2
+
+
+LATEST_DAY = """(SELECT max(extract(day FROM timestamptz '2020-01-01 20:00+00'
+    + seat * interval '1 s')) FROM seats)"""
+
+
+def test_aggregate_reads_the_time_zone_that_its_statement_sets(connection):
+    connection.execute("SET timezone = 'UTC'")
+    query = f"SELECT set_config('timezone', 'Asia/Tokyo', true), {LATEST_DAY}"
+    assert connection.execute(query).fetchone()[1] == 2
+
+
+def test_routine_cannot_change_a_setting_that_a_fragment_has_read(connection):
+    connection.execute(
+        """SET timezone = 'UTC'; CREATE FUNCTION set_value(text, text) RETURNS text
+            LANGUAGE plpgsql AS $$ BEGIN RETURN set_config($1, $2, true); END $$"""
+    )
+    assert connection.execute(f"SELECT set_value('app.seat', '1'), {LATEST_DAY}").fetchone()[1] == 1
+    with pytest.raises(errors.FeatureNotSupported, match="changing a setting"):
+        connection.execute(f"SELECT set_value('timezone', 'Asia/Tokyo'), {LATEST_DAY}")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the fragments run when the cursor is declared")
+def test_cursor_filters_by_the_setting_of_its_first_fetch(connection):
+    connection.execute(
+        """SET app.seat = 1; BEGIN; DECLARE numbers CURSOR FOR
+            SELECT seat FROM seats WHERE seat = current_setting('app.seat')::int;
+        SET app.seat = 2"""
+    )
+    assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
