@@ -10,6 +10,7 @@
 #include "request/script_window.h"
 #include "request/session_changes.h"
 #include "request/transaction_block.h"
+#include "session/session_activity.h"
 #include "txn/shard_lock.h"
 
 namespace holdfast {
@@ -71,6 +72,28 @@ void forward_notice(Session& session, std::string_view body) {
   std::string message;
   postgres::append_message(message, postgres::BackendType::kNoticeResponse, body);
   if (session.reply.get_size_with_output() < 2 * kChunkSize) session.reply.append_notice(message);
+}
+
+// Returns OperationWork::client_query for `work_count` works. Each statement of a script sends the
+// whole script again, so the second limit keeps its cost from growing quadratically.
+std::string_view get_client_query(const Session& session, std::size_t work_count) {
+  constexpr std::size_t kMaxSizePerStatement = std::size_t{8} << 20;
+  constexpr std::size_t kMaxSizePerScript = std::size_t{64} << 20;
+  const std::optional<QueryProgress>& query = session.progress->query;
+  const std::string_view text = !query && session.latest_statement
+                                    ? std::string_view(session.latest_statement->text)
+                                    : get_full_statement_text(session);
+  const std::size_t size = text.size() * work_count;
+  return size <= kMaxSizePerStatement &&
+                 size * (query ? query->statement_count : 1) <= kMaxSizePerScript
+             ? text
+             : std::string_view();
+}
+
+Duration measure_elapsed_time(const SessionEnvironment& environment, const Session& session) {
+  // The operations of a failed statement must run, even if that has timed out.
+  if (session.routing->deferred_error) return {};
+  return environment.scheduler.get_loop().get_time() - session.attempt.get_timeout_start_time();
 }
 
 // A prepared branch hides its writes, and any branch keeps its locks.
@@ -153,7 +176,8 @@ void BranchCoordinator::redirect_request(const sql::DistributionContext::Destina
                                          bool has_run_statement) {
   ContinueWork work{*session_.progress, *session_.query_text,
                     static_cast<std::uint8_t>(session_.routing->redirect_count + 1),
-                    std::max(session_.routing->map_version, destination.map_version)};
+                    std::max(session_.routing->map_version, destination.map_version),
+                    measure_elapsed_time(environment_, session_)};
   const bool keeps_script = open_script_window(session_, work);
   const bool has_query_message = work.progress.query && work.query_text.empty();
   const std::size_t first_offset = has_query_message
@@ -209,18 +233,22 @@ void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& o
   }
   std::vector<std::string> works;
   std::size_t total_size = 0;
+  // A move cannot split a row, which may fill a whole message.
+  const bool has_whole_rows =
+      std::ranges::any_of(operations, sql::has_stored_rows, &AddressedOperation::operation);
+  const std::string_view client_query = get_client_query(session_, targets_by_address.size());
   for (const auto& [address, targets] : targets_by_address) {
-    OperationWork work{.statement_time = session_.progress->arrival_time};
+    OperationWork work{.statement_time = session_.progress->arrival_time,
+                       .elapsed_time = measure_elapsed_time(environment_, session_),
+                       .client_query = client_query};
     if (session_.latest_statement)
       work.literal_analysis = session_.latest_statement->literal_analysis;
     work.operations = select_operations(operations, address, *session_.settings);
     works.push_back(make_signer(session_).sign_message(SignedKind::kWork,
                                                        encode_value(BranchWork(std::move(work)))));
-    // A move cannot split a row, which may fill a whole message.
     total_size += works.back().size();
-    if (total_size > kMaxPostgresMessageSize - kMessageOverheadSize ||
-        std::ranges::none_of(operations, sql::has_stored_rows, &AddressedOperation::operation))
-      sql::check_transfer_size(total_size);
+    if (total_size > kMaxPostgresMessageSize - kMessageOverheadSize || !has_whole_rows)
+      sql::check_transfer_size(total_size - works.size() * client_query.size());
   }
 
   assign_transaction_id();
@@ -258,7 +286,7 @@ void BranchCoordinator::request_snapshot_stage(const SnapshotWork& work) {
 }
 
 void BranchCoordinator::request_votes() {
-  VoteWork work;
+  VoteWork work{.client_query = get_client_query(session_, 1)};
   if (is_any_prepare_needed()) {
     CommitReference& reference = work.reference.emplace(
         CommitReference{.coordinator = session_.distribution->get_own_pair()});

@@ -27,6 +27,7 @@ struct ContinueWork {
   std::string_view query_text;
   std::uint8_t redirect_count = 0;
   std::uint64_t map_version = 0;
+  Duration elapsed_time{};  // Counts toward statement_timeout.
 };
 
 // The answer is a sql::OperationResult.
@@ -34,6 +35,8 @@ struct OperationWork {
   std::vector<sql::RemoteOperation> operations;
   WallTime statement_time;
   std::optional<LiteralAnalysis> literal_analysis;  // Of the statement.
+  Duration elapsed_time{};                          // Counts toward statement_timeout.
+  std::string_view client_query;  // For current_query(). Empty if it is too large to send.
 };
 
 // Ends the branch with PREPARE TRANSACTION or, if no branch has writes, with COMMIT. A reply
@@ -47,6 +50,7 @@ struct VoteWork {
   std::optional<CommitReference> reference;
   LedgerPlan ledger_plan;
   bool may_wait_elsewhere = false;
+  std::string_view client_query;  // See OperationWork.
 };
 
 // What the connection has on a pair after the deferred triggers of its vote.

@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "request/branch_coordinator.h"
 #include "request/row_storage.h"
 #include "request/string_staging.h"
 #include "request/transaction_block.h"
@@ -14,6 +15,21 @@ namespace {
 
 using Pausing = StoringSink::Pausing;
 using Purpose = StatementScope::Purpose;
+
+// Lets a query that has returned no row start again on the pair that one of its routines needs.
+// There it could not tell the transaction's writes from before its opening from later ones.
+void release_unread_portal(SessionEnvironment& environment, Session& session,
+                           const std::string& name) {
+  const PortalPosition* position = session.portal_positions.find(name);
+  if (!session.distribution || !session.distribution->is_signal(sqlstate::kWrongPair) ||
+      position == nullptr || !position->view || position->query_state.has_started() ||
+      session.portals.find(name)->is_held ||
+      BranchCoordinator(environment, session).is_any_prepare_needed())
+    return;
+  session.set_portal_position(name, {});  // Unpins its snapshot.
+  session.erase_portal_position(name);
+  session.portals.edit(name).query = {};
+}
 
 // Takes up to `max_row_count` rows for FETCH or MOVE, and passes them to `target` if there is one.
 class LimitedConsumer final : public RowConsumer {
@@ -98,7 +114,15 @@ PortalRunner::Result PortalRunner::advance_portal(const std::string& name, RowCo
   if (position != nullptr && position->is_finished() && !position->returns_rows) {
     throw_cannot_run(name);
   }
-  Result result = run_portal(portal, position, consumer, purpose);
+  Result result = [&] {
+    try {
+      return run_portal(portal, position, consumer, purpose);
+    } catch (const SqlException& exception) {
+      if (exception.get_error().sqlstate == sqlstate::kWrongPair)
+        release_unread_portal(environment_, session_, name);
+      throw;
+    }
+  }();
   // A statement's own snapshot ends with its last row, and the unnamed portal at the next Sync.
   if (std::exchange(is_repeatable_, false) && position != nullptr && !name.empty() &&
       position->view->mode != sql::ConcurrencyMode::kStatementSnapshot) {

@@ -7,6 +7,7 @@
 #include "request/request_runner.h"
 #include "request/session_changes.h"
 #include "request/string_staging.h"
+#include "session/session_activity.h"
 #include "sql/distribution/returned_setvals.h"
 
 namespace holdfast {
@@ -96,6 +97,37 @@ bool has_pair_without_snapshot(SessionEnvironment& environment, Session& session
   });
 }
 
+BranchWork decode_work(const Session& session, const RoutingInput& input) {
+  const auto* signed_work = std::get_if<WorkInput>(&input);
+  if (signed_work == nullptr) return RelayStart{};
+  return decode_value<BranchWork>(
+      make_signer(session).verify_message(SignedKind::kWork, signed_work->work));
+}
+
+// Makes the session's current_query() and statement_timeout those of the calling statement.
+void adopt_calling_statement(Session& session, const BranchWork& work) {
+  std::visit(
+      [&](const auto& content) {
+        if constexpr (requires { content.client_query; }) {
+          session.latest_statement.reset();
+          session.latest_text = content.client_query;
+        }
+        if constexpr (requires { content.elapsed_time; })
+          session.progress.edit().timeout_start_offset = -content.elapsed_time;
+      },
+      work);
+}
+
+// The deferred triggers of a vote run in a later step than its VoteWork, and the text is not
+// mirrored.
+void restore_client_query(Session& session) {
+  for (std::string_view input = *session.request; !input.empty();) {
+    const postgres::FrontendMessage message = postgres::take_frontend_message(input);
+    if (message.type == kRoutingInputType)
+      adopt_calling_statement(session, decode_work(session, decode_routing_input(message.body)));
+  }
+}
+
 }  // namespace
 
 bool RequestRunner::restore_reply_state() {
@@ -116,7 +148,10 @@ bool RequestRunner::restore_reply_state() {
 }
 
 void RequestRunner::run_routed_step() {
-  if (std::exchange(is_first_routed_step_, false) && restore_reply_state()) return;
+  if (std::exchange(is_first_routed_step_, false)) {
+    if (session_.routing->is_voting) restore_client_query(session_);
+    if (restore_reply_state()) return;
+  }
   const RoutingState& routing = *session_.routing;
   sql::DistributionContext& distribution = *session_.distribution;
   if (distribution.snapshot_retry_count > 0)
@@ -199,16 +234,14 @@ void RequestRunner::run_routing_input(std::string_view body) {
   progress.is_skipping_to_sync = false;
   const RoutingInput input = decode_routing_input(body);
   if (const auto* attach = std::get_if<AttachInput>(&input)) {
+    set_latest_text(session_, {});  // It may be that of another connection.
     return attach_connection(environment_, session_, *attach);
   }
-  const auto* signed_work = std::get_if<WorkInput>(&input);
   if (std::holds_alternative<ResultsInput>(input)) {
     throw_sql_error(sqlstate::kProtocolViolation, "unexpected results of other pairs");
   }
-  const BranchWork work = signed_work == nullptr
-                              ? BranchWork(RelayStart{})
-                              : decode_value<BranchWork>(make_signer(session_).verify_message(
-                                    SignedKind::kWork, signed_work->work));
+  const BranchWork work = decode_work(session_, input);
+  adopt_calling_statement(session_, work);
   session_.known_context_hash = 0;  // The gateway has only passed the context on.
   is_active_session_ = std::holds_alternative<ContinueWork>(work);
   progress.is_ready_for_query_due = session_.transaction->block_state != BlockState::kIdle;
@@ -414,6 +447,8 @@ void RequestRunner::handle_routed_error(SqlError error) {
     session_.routing.edit().failed_snapshot_count = 0;
     coordinator.request_snapshot_stage({SnapshotStage::kPause});
   } else if (error.sqlstate == sqlstate::kRowsRequired) {
+    // If the last other pair has left while the step waited, that starts again with the new map.
+    if (session_.distribution->list_other_pairs().empty()) return;
     coordinator.send_operations(session_.distribution->take_operations());
     // The results of require_operation() go to its continuation instead.
     if (session_.routing->continuation.empty())
@@ -459,6 +494,8 @@ void RequestRunner::finish_routed_reply(ReplyStatus status) {
   BranchCoordinator(environment_, session_).request_lock_check();
   if (status == ReplyStatus::kComplete && session_.routing->is_called) {
     session_.routing.edit().is_called = false;
+    if (std::string& text = session_.latest_text; truncate_statement(text).size() < text.size())
+      std::string(truncate_statement(text)).swap(text);
     is_active_session_ = false;
   }
   if (status == ReplyStatus::kComplete && session_.routing->is_voting) {

@@ -90,7 +90,6 @@ def test_claim_skips_the_rows_of_a_long_commit(database):
         connection.execute("DROP TABLE scans")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a read of the catalog passes over prepared DDL")
 def test_function_has_its_new_body_on_a_pair_that_is_still_prepared(create_database):
     database = create_database(2, spares=0)
     create_scans(database)

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/overloaded.h"
+#include "common/scoped_assignment.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/planner/plan_encoding.h"
@@ -70,6 +71,28 @@ bool wait_for_new_definitions(const CatalogReader& catalog, ExecutionContext& co
   access.get_reader().refresh_snapshot();
   return !catalog.get_read_set().is_current(access,
                                             get_catalog_read_mode(context.concurrency_mode));
+}
+
+// Returns `bind()`. In a distributed database, only a statement that is being described has a
+// statement snapshot. That may lack DDL that is prepared here and already visible on another pair.
+BoundPlan bind_after_prepared_ddl(ExecutionContext& context, const auto& bind) {
+  if (context.distribution == nullptr ||
+      context.concurrency_mode != ConcurrencyMode::kStatementSnapshot)
+    return bind();
+  try {
+    if (BoundPlan bound = bind(); !context.access.has_hidden_prepared_version()) return bound;
+  } catch (const SqlException& exception) {
+    if (!context.access.has_hidden_prepared_version() ||
+        exception.get_error().sqlstate.code.starts_with("57"))
+      throw;
+  }
+  {
+    // Reads of the latest catalog wait for such DDL.
+    const ScopedAssignment mode(context.concurrency_mode, ConcurrencyMode::kTwoPhaseLocking);
+    bind();
+  }
+  context.access.get_reader().refresh_snapshot();
+  return bind();
 }
 
 }  // namespace
@@ -237,20 +260,22 @@ bool PreparedPlan::suits_values(std::span<const Value> parameters, std::span<con
 
 BoundPlan PlanCache::bind_plan(const StatementData& statement, const PlanParameters& parameters,
                                ExecutionContext& context) {
-  PlanList outdated_plans;
-  BoundPlan bound = find_plan(statement, parameters, context, outdated_plans);
-  if (bound.plan != nullptr) return bound;
-  ++statistics_.plan_count;
-  bound.plan = std::make_shared<PreparedPlan>(
-      statement, PreparedPlan::Options{parameters, samples_, /*is_shared=*/true}, context);
-  if (bound.plan->parse_literals(statement, context.get_literal_settings(), bound.literals)) {
-    if (statement.shape->is_cacheable) add_plan(statement, bound.plan, outdated_plans);
-    return bound;
-  }
-  // The binder must report an invalid literal.
-  ++statistics_.plan_count;
-  return {std::make_shared<PreparedPlan>(statement, PreparedPlan::Options{parameters, samples_},
-                                         context)};
+  return bind_after_prepared_ddl(context, [&]() -> BoundPlan {
+    PlanList outdated_plans;
+    BoundPlan bound = find_plan(statement, parameters, context, outdated_plans);
+    if (bound.plan != nullptr) return bound;
+    ++statistics_.plan_count;
+    bound.plan = std::make_shared<PreparedPlan>(
+        statement, PreparedPlan::Options{parameters, samples_, /*is_shared=*/true}, context);
+    if (bound.plan->parse_literals(statement, context.get_literal_settings(), bound.literals)) {
+      if (statement.shape->is_cacheable) add_plan(statement, bound.plan, outdated_plans);
+      return bound;
+    }
+    // The binder must report an invalid literal.
+    ++statistics_.plan_count;
+    return {std::make_shared<PreparedPlan>(statement, PreparedPlan::Options{parameters, samples_},
+                                           context)};
+  });
 }
 
 ExecutablePlanPtr PlanCache::get_plan(const OpenQuery& query, DataAccess& access) {

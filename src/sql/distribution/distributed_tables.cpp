@@ -8,12 +8,14 @@
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/ddl/used_objects.h"
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/query_splitter.h"
 #include "sql/distribution/shared_state.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
 #include "sql/functions/function_builder.h"
+#include "sql/planner/plan.h"
 
 namespace holdfast::sql {
 namespace {
@@ -64,6 +66,20 @@ std::optional<std::string> find_key_name(const TableDefinition& table) {
                                  : std::nullopt;
 }
 
+// A running statement that scans `table` as a copied one would miss the rows of other pairs. A lock
+// on the table proves no use, because the regclass argument takes one.
+void reject_if_scanned(const TableDefinition& table, const ExecutionContext& context) {
+  const auto is_tree_of_table = [&](TreeId id) {
+    return id == table.tree_id ||
+           std::ranges::count(table.indexes, id, &IndexDefinition::tree_id) > 0;
+  };
+  for (const ExecutionContext* level = &context; level != nullptr; level = level->caller) {
+    if (level->running_plan != nullptr &&
+        std::ranges::any_of(level->running_plan->scanned_tree_ids, is_tree_of_table))
+      throw_object_in_use("distribute table", table.name);
+  }
+}
+
 // Includes the partitions of `root`.
 void distribute_table(CatalogEditor& editor, const TableDefinition& root,
                       ColumnNumber shard_column) {
@@ -74,6 +90,7 @@ void distribute_table(CatalogEditor& editor, const TableDefinition& root,
   const ShardMap map = lock_shard_map(editor.get_context(), LockMode::kAccessShare);
   std::vector<TableDefinition*> tables;
   for (const TablePtr& member : editor.lock_hierarchy(root.id, LockMode::kAccessExclusive)) {
+    reject_if_scanned(*member, editor.get_context());
     TableDefinition& table = *tables.emplace_back(&editor.edit_table(member->id));
     table.shard_column = table.get_column(root.get_column(shard_column).name).number;
   }
