@@ -179,16 +179,10 @@ void RequestRunner::wait_for_stream_capacity() {
 void RequestRunner::run_step() {
   const RequestProgress& progress = *session_.progress;
   const std::optional<RemoteSlot>& slot = session_.replication->remote_slot;
-  if (progress.phase == Phase::kCommit && slot &&
-      slot->drop_condition == sql::SlotDropCondition::kCommit) {
-    // DROP SUBSCRIPTION defers no check. The rest of its commit follows the drop of the slot.
-    statement_timer_.cancel();
-    if (session_.handle->get_summary().has_writes && commit_writes())
-      ++environment_.statistics.commit_count;
-    session_.progress.edit().phase = Phase::kDropRemoteSlot;
-  } else if (progress.phase == Phase::kCommit) {
+  if (progress.phase == Phase::kCommit) {
     commit_transaction();
-    if (slot && progress.phase != Phase::kCommit) session_.replication.edit().remote_slot.reset();
+    if (slot && progress.phase != Phase::kCommit && progress.phase != Phase::kDropRemoteSlot)
+      session_.replication.edit().remote_slot.reset();
   } else if (progress.phase == Phase::kDropRemoteSlot) {
     const bool is_committed = slot->drop_condition == sql::SlotDropCondition::kCommit;
     const bool needs_ready = slot->needs_ready_for_query;

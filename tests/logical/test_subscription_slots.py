@@ -108,3 +108,24 @@ def test_drop_continues_after_a_takeover(cluster, link, postgres_uri):
         kill_and_restart(cluster, "primary")
     drop.result()
     assert query_column(link.publisher, LIST_SLOTS) == []
+
+
+def test_drop_that_fails_a_deferred_check_keeps_the_slot(link):
+    link.subscriber.execute(link.statement)
+    wait_until_copied(link.subscriber)
+    link.subscriber.execute(
+        """CREATE TABLE allowed_tags (tag text PRIMARY KEY);
+           CREATE TABLE audit (tag text REFERENCES allowed_tags DEFERRABLE INITIALLY DEFERRED);
+           CREATE FUNCTION log_command() RETURNS event_trigger LANGUAGE plpgsql AS
+               $$BEGIN INSERT INTO audit VALUES (tg_tag); END$$;
+           CREATE EVENT TRIGGER log_command ON ddl_command_end WHEN tag IN ('DROP SUBSCRIPTION')
+               EXECUTE FUNCTION log_command()"""
+    )
+    [name] = query_column(link.subscriber, LIST_SUBSCRIPTIONS)
+    with pytest.raises(psycopg.errors.ForeignKeyViolation):
+        link.subscriber.execute(f"DROP SUBSCRIPTION {name}")
+    link.subscriber.execute("INSERT INTO allowed_tags VALUES ('DROP SUBSCRIPTION')")
+    assert query_column(link.publisher, LIST_SLOTS) == [name]
+    link.subscriber.execute(f"DROP SUBSCRIPTION {name}")
+    assert query_column(link.subscriber, "TABLE audit") == ["DROP SUBSCRIPTION"]
+    assert query_column(link.publisher, LIST_SLOTS) == []
