@@ -6,4 +6,6 @@
 
 **Cause**, by reading. The command ends when etcd has the name, and a gateway learns it from a watch. The command does not know a fleet's gateways, so it cannot wait for them.
 
-**Not fixed.** The gateway could read etcd before it refuses a name, but then each misspelled login would cost a read. The tests now wait for the name, in `wait_for_database`.
+**Fix.** `cluster start --database` had the same race, and now waits until its gateways' caches have the name. Every test that creates a database passes that wait, but none forces the race.
+
+**Still open** for `database create`. The gateway could read etcd before it refuses a name, but then each misspelled login would cost a read. The tests now wait for the name, in `wait_for_database`.

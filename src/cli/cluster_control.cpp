@@ -413,15 +413,17 @@ void initialize_directory(const ClusterLayout& layout,
   }
 }
 
-// An upgraded pair enters the directory after the gateways have started. They cannot learn of it
-// while etcd is down, so the wait has a timeout.
-void wait_for_gateway_directories(const ClusterLayout& layout, std::size_t pair_count) {
-  const auto has_all_pairs = [&](const ProcessLayout& gateway) {
+// An upgraded pair or a new database enters the directory after the gateways have started. They
+// cannot learn of it while etcd is down, so the wait has a timeout.
+void wait_for_gateway_directories(const ClusterLayout& layout, std::size_t pair_count,
+                                  const std::string& database_name = {}) {
+  const auto is_current = [&](const ProcessLayout& gateway) {
     const auto directory = read_directory_cache(gateway.cache_path);
-    return directory && directory->pairs.size() >= pair_count;
+    return directory && directory->pairs.size() >= pair_count &&
+           (database_name.empty() || directory->list_databases().contains(database_name));
   };
   const auto deadline = Clock::now() + std::chrono::seconds(2);
-  while (!std::ranges::all_of(layout.get_gateways(), has_all_pairs) && Clock::now() < deadline)
+  while (!std::ranges::all_of(layout.get_gateways(), is_current) && Clock::now() < deadline)
     std::this_thread::sleep_for(kPollInterval);
 }
 
@@ -469,6 +471,7 @@ void create_cluster_database(const ClusterLayout& layout, const ClusterStartFlag
     std::ranges::transform(entry.pair_ids, std::back_inserter(creation.pair_names), format_pair_id);
   }
   create_database(read_admin_options(layout), creation);
+  wait_for_gateway_directories(layout, /*pair_count=*/0, creation.name);
 }
 
 // Returns the distributed databases, and then the pairs that are part of none.
