@@ -130,14 +130,14 @@ def test_sequence_can_pass_its_bounds_before_it_is_committed(database, ending):
 
 def test_short_sequence_returns_its_last_value(database):
     with database.open_connection() as connection:
-        connection.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers MAXVALUE 30")
+        connection.execute("CREATE SEQUENCE numbers MAXVALUE 30 OWNED BY seats.seat")
         assert [draw_last_value(connection, key, 10) for key in database.keys] == [28, 29, 30]
 
 
 def test_write_of_every_pair_cannot_read_a_position(database):
     """Each pair would read its own."""
     with database.open_connection() as connection:
-        connection.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers")
+        connection.execute("CREATE SEQUENCE numbers OWNED BY seats.seat")
         draw_last_value(connection, database.keys[1], 10)
         with pytest.raises(errors.FeatureNotSupported, match="reading a sequence"):
             connection.execute("DELETE FROM seats WHERE seat < (SELECT last_value FROM numbers)")
