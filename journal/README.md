@@ -224,12 +224,16 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [COPY refused a view with an INSTEAD OF trigger](bugs/copy-into-view-refused.md)
 - [A table that PostgreSQL rewrote before its initial copy arrived empty](bugs/copy-misses-rewritten-table.md)
 - [Each piece of a large COPY acted as a statement](bugs/copy-pieces-as-statements.md)
+- [`COPY FROM` refused a large row of another pair](bugs/copy-refuses-large-forwarded-row.md)
 - [A data copy reported a page that had been repaired](bugs/copy-reports-repaired-page.md)
 - [`CREATE TABLE AS` rejects the NULL of a missing array element](bugs/created-table-rejects-missing-element.md)
+- [`current_query()` returned another connection's statement](bugs/current-query-of-another-connection.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
+- [A cursor could not follow its function to another pair](bugs/cursor-cannot-follow-its-function.md)
 - [A locking cursor locked all remaining rows at once if it could not keep a buffer across a pause](bugs/cursor-cannot-keep-buffers.md)
 - [DECLARE accepted a data-modifying WITH clause, and pg_cursors was absent](bugs/cursor-declaration-and-listing.md)
 - [A cursor that looked up a locking WITH query returned a row that its transaction had changed](bugs/cursor-hashed-locking-with-query.md)
+- [A cursor missed rows after the setting of its shard key changed](bugs/cursor-key-follows-old-setting.md)
 - [A cursor locked all rows at its first fetch if a join, a UNION or a LIMIT kept it from pausing](bugs/cursor-locked-rows-below-joins.md)
 - [A cursor locked all rows at its first fetch below a window, or beside a WITH query that is read twice](bugs/cursor-locked-rows-below-windows.md)
 - [A cursor over a sort or a join locked rows that it had not returned](bugs/cursor-locked-unfetched-rows.md)
@@ -262,6 +266,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Rollbacks to a savepoint kept undo that `total_memory_limit` did not count](bugs/discarded-undo-not-charged.md)
 - [Comparing a date after the year 294276 with a timestamp failed](bugs/distant-date-comparison-refused.md)
 - [In a distributed database, audit events lacked the client](bugs/distributed-audit-events-lack-client.md)
+- [CREATE INDEX CONCURRENTLY blocked the first pair's writers while another pair built or waited](bugs/distributed-index-build-blocks-writers.md)
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
 - [Functions that returned another value than PostgreSQL, as the manual said](bugs/documented-differences-in-values.md)
 - [The documented move to a distributed database changed rows](bugs/documented-move-fires-triggers.md)
@@ -274,6 +279,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A promoted pair served half of a transaction whose other pair had been drained](bugs/drained-pair-hides-split-transaction.md)
 - [`--target-name` failed on the archive of a drained pair](bugs/drained-pair-lacks-restore-point.md)
 - [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
+- [DROP SUBSCRIPTION committed without its deferred checks](bugs/drop-subscription-skips-deferred-checks.md)
 - [Stored definitions read another field after a row type had lost one](bugs/dropped-field-shifts-stored-rows.md)
 - [pg_dump failed on a distributed table of over 48 MiB](bugs/dump-exceeds-transfer-limit.md)
 - [A dump turned a column `system_user` into a function, or did not load](bugs/dump-misreads-newer-keywords.md)
@@ -297,6 +303,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The arguments of EXECUTE were evaluated outside the transaction's isolation](bugs/execute-arguments-without-locks.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
 - [A power failure brought an expired base back without its log](bugs/expiry-is-not-synced.md)
+- [`EXPLAIN` ran a keyless query on every pair](bugs/explain-runs-fragments.md)
 - [A write through nested views aborted the primary](bugs/exponential-view-columns.md)
 - [After a failed FETCH, the cursor continued behind rows that the client had discarded](bugs/failed-fetch-skips-rows.md)
 - [An upgrade to an address in use ended every connection](bugs/failed-gateway-start-ends-connections.md)
@@ -315,6 +322,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Notifications for another pair exceeded the node's memory](bugs/forwarded-operations-exceed-memory.md)
 - [Other pairs executed forwarded rows again](bugs/forwarded-rows-executed-again.md)
 - [A row that another pair stored had neither its role nor its COPY line](bugs/forwarded-rows-lose-their-origin.md)
+- [A query of all pairs used the old value of a setting that its statement changed](bugs/fragments-read-old-setting.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
 - [Functions in a cursor resolved names with the search path of its DECLARE](bugs/functions-ignore-later-search-path.md)
 - [The idle timeout ended a session that was sending a pipeline or reading a reply](bugs/gateway-activity-counted-as-idle.md)
@@ -331,10 +339,12 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [SIGUSR2 restarted the old program after a symbolic link had changed](bugs/gateway-upgrade-ignores-symbolic-link.md)
 - [Two gateways that had each lost another member tied, and the sessions of one ended](bugs/gateways-tie.md)
 - [An unrelated UPDATE changed a generated column](bugs/generated-column-recomputed.md)
+- [An upsert that generates its shard key fails at random](bugs/generated-shard-key-fails-upsert.md)
 - [The SQL generator never produced the statements behind many wrong answers](bugs/generator-missed-statement-kinds.md)
 - [A GRANT on another table failed a serializable report](bugs/grant-fails-snapshot-report.md)
 - [The privilege functions refused WITH GRANT OPTION](bugs/grant-option-in-privilege-functions.md)
 - [Grouping sets took different expressions for one key](bugs/grouping-sets-confuse-keys.md)
+- [`EXCEPTION WHEN OTHERS` caught the refusals of routing](bugs/handler-catches-routing-refusal.md)
 - [An exception handler released the lock of a concurrent index build or drop](bugs/handler-releases-index-gate.md)
 - [Errors still revealed the rows that a view hides](bugs/hidden-row-errors.md)
 - [An identity column needed a privilege on its sequence](bugs/identity-needs-sequence-privilege.md)
@@ -349,6 +359,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An index kept the entry of a deleted row if its function's result had changed](bugs/index-entry-outlives-row.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [The rebuild of an index after a tzdata update dropped range locks, and a seat was sold twice](bugs/index-rebuild-drops-range-locks.md)
+- [A shard key through `IN`, a CTE, a list of rows or `current_user` was not recognized](bugs/indirect-shard-keys-are-refused.md)
 - [An interrupted `backup --database` could not be repeated](bugs/interrupted-database-backup.md)
 - [After an interrupted restore, the advice started an empty cluster, or removed votes](bugs/interrupted-restore-cannot-continue.md)
 - [`INTERVAL $1 MINUTE` was accepted, and read its parameter as seconds](bugs/interval-parameter-loses-unit.md)
@@ -356,6 +367,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One view of 0.1.0 that no longer binds failed the dump of the whole database](bugs/invalid-view-fails-dump.md)
 - [An inner JOIN USING always returned the left input's value](bugs/join-using-returns-left-value.md)
 - [A char(n) comparison on a varchar key column missed rows](bugs/key-suffix-of-another-type.md)
+- [A trigger could not insert into a copied table without a primary key](bugs/keyless-audit-table-needs-first-pair.md)
 - [`archive disable` reported success without the commits of a lagging archive](bugs/lagging-archive-ends-silently.md)
 - [A follower that fell 32 MiB behind lost its sessions and started over](bugs/lagging-follower-loses-sessions.md)
 - [A rejoining node advised a forced promotion, and then continued by itself](bugs/lagging-record-asks-for-operator.md)
@@ -444,6 +456,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
 - [A procedure that had committed was reported as rolled back](bugs/partial-reply-hides-commit.md)
+- [An UPDATE or DELETE without a key read another `last_value` on each pair](bugs/participant-reads-own-sequence-position.md)
 - [A row had another `ctid` through its parent than in its partition](bugs/partition-row-has-two-ctids.md)
 - [The cache of patterns kept 2.5 GB after 31 small statements](bugs/pattern-cache-omits-captures.md)
 - [A backup that was paused for 2 s could fail](bugs/paused-backup-fails.md)
@@ -460,6 +473,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [COMMIT PREPARED waits for a standby without a limit](bugs/prepared-decision-never-refused.md)
 - [EXECUTE rounded an argument by another schema's domain](bugs/prepared-domain-resolved-at-execute.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
+- [A pair that was still prepared used the old definitions](bugs/prepared-pair-uses-old-definitions.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
 - [A transaction that was prepared after SET ROLE belonged to the login role](bugs/prepared-transaction-owner.md)
 - [Prepared transactions that filled the memory limit could not end](bugs/prepared-transactions-at-memory-limit.md)
@@ -478,6 +492,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
+- [A query behind the removal of the last other pair got 08P01](bugs/query-behind-last-removal-fails.md)
 - [A query of a materialized view failed instead of waiting for its first REFRESH](bugs/query-fails-beside-first-refresh.md)
 - [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)
 - [Time input refused the quotes around a value](bugs/quoted-time-input.md)
@@ -502,6 +517,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of etcd, a pair that had been renamed and then deleted served under its first name](bugs/renamed-and-deleted-pair-returns.md)
 - [The manual's repair of lost DDL corrupted rows](bugs/repair-decodes-rows-of-another-layout.md)
 - [A query of a repair decoded the rows of another table](bugs/repair-query-reads-renamed-table.md)
+- [A repair saved a promoted pair's outdated copy of a table](bugs/repair-saves-outdated-copy.md)
 - [While etcd was down, a repair made a member give up its role](bugs/repair-without-etcd.md)
 - [A takeover during DDL dropped a table's rows on one pair](bugs/repeated-ddl-drops-its-trees.md)
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
@@ -539,6 +555,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A distributed connection stopped surviving crashes after one shortage of shared memory](bugs/routed-connection-loses-its-journal.md)
 - [The cached plans of routines kept the primary out of memory](bugs/routine-plans-count-nowhere.md)
+- [A routine read the position from before its restart of a sequence](bugs/routine-reads-sequence-before-restart.md)
 - [A routine's LOCK TABLE or DDL replaced a REPEATABLE READ snapshot](bugs/routine-replaces-transaction-snapshot.md)
 - [A routine's rows and names disagreed with its statements](bugs/routine-rows-converted-by-position.md)
 - [A routine's lock_timeout and READ ONLY had no effect](bugs/routine-settings-without-effect.md)
@@ -565,6 +582,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [setval set only its own pair if its block or statement then failed](bugs/setval-before-error-sets-one-pair.md)
 - [setval on another sequence changed lastval](bugs/setval-changes-lastval.md)
 - [A statement that changed a setting was routed by its old value](bugs/shard-key-follows-old-setting.md)
+- [A view's shard key was evaluated before the privilege check](bugs/shard-key-precedes-privilege-check.md)
 - [A shuffle of a large array stalled its thread](bugs/shuffle-never-yields.md)
 - [A SIGTERM just after SIGUSR2 skipped the drain](bugs/sigterm-during-gateway-upgrade.md)
 - [Members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
@@ -600,6 +618,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Without a spare, a standby that the gateways could not reach replaced a healthy primary](bugs/standby-without-clients-wins.md)
 - [`ROW(w.*, w.*, ...)` took a node past its memory bound](bugs/stars-expand-without-limit.md)
 - [One statement created or dropped a slot twice without an error](bugs/statement-creates-slot-twice.md)
+- [A statement distributed a table that it was reading](bugs/statement-distributes-table-that-it-reads.md)
 - [A move of shards hid rows from SKIP LOCKED, and failed an INSERT's deferred trigger](bugs/statements-beside-a-move.md)
 - [`holdfast status` advised emptying the only copy of commits that a promotion had given up](bugs/status-advises-emptying-only-copy.md)
 - [`status` reported a pair in sync while an expired lease held every reply](bugs/status-ignores-expired-lease.md)
@@ -635,6 +654,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Times and intervals were accepted with punctuation that PostgreSQL rejects](bugs/time-input-ignores-punctuation.md)
 - [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)
 - [A timeout reported an error that the routine handles](bugs/timeout-reports-handled-error.md)
+- [`statement_timeout` started again on another pair](bugs/timeout-restarts-on-other-pairs.md)
 - [With hundreds of gateway threads, TLS handshakes timed out and kept a restarted node out of the pair](bugs/tls-handshakes-repeat.md)
 - [A run of dollar signs took quadratic time, and ignored the timeout](bugs/token-estimate-is-quadratic.md)
 - [With a wrong clock, a restored pair reported outcomes for another history's ids](bugs/transaction-ids-repeat-with-wrong-clock.md)
@@ -646,6 +666,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Undoing a deletion silently ended the archive](bugs/undone-deletion-ends-archive.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
 - [After a takeover, the retry of a failed snapshot phase took no locks](bugs/unmirrored-session-flags.md)
+- [A shard key or a subquery in a branch that was not taken failed its statement](bugs/unreached-key-fails-statement.md)
 - [An unread CTE with an outer column crashed several pairs at once](bugs/unread-cte-in-fragment.md)
 - [A GRANT or DDL on another object aborted REPEATABLE READ transactions](bugs/unrelated-ddl-aborts-snapshot-writers.md)
 - [Two fault tests were changed for races that nobody had reproduced](bugs/unreplayed-test-races.md)
@@ -664,6 +685,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [VALUES had no column limit](bugs/values-without-column-limit.md)
 - [After an upgrade, the session of a vanished host kept its locks](bugs/vanished-host-after-gateway-upgrade.md)
 - [A lookup through a join view or EXCEPT scanned and locked whole tables](bugs/view-condition-scans.md)
+- [A keyless query of a view or under a policy gathered the whole table](bugs/view-gathers-whole-table.md)
 - [A view outlived the schema or the index in its literal, and every dump failed](bugs/view-literal-without-dependency.md)
 - [In a distributed database, a reader of a view got 40001 beside any open writer](bugs/view-reader-fails-beside-open-writer.md)
 - [A cursor with `random()` and a small LIMIT stored a whole hash table](bugs/volatile-cursor-stores-hash-table.md)

@@ -78,3 +78,22 @@ single seconds had 20 to 31 thousand statements/s at 38efb546 and 14 to 29 thous
 
 A holder of session advisory locks in a distributed database now depends on the first pair. With that pair's replies dropped, its UPDATE on another pair no longer succeeds; at 9d83aa21 it did, and the later COMMIT got 40P02.
 An independent tester's script for a falsely successful COMMIT needs that UPDATE to succeed, and so stops before its check.
+
+## Restarted routines' locks, sequence bounds and paced change streams
+
+Plain builds of f1500b82 and c4d178e9 ran alternately on the same kind of machine: `holdfast bench --sessions 256 --warmup 1s --duration 6s` on 200 services, and `bench/journeys commit --rounds 1`.
+
+| | f1500b82 | c4d178e9 |
+|---|---|---|
+| Wait for the host's CPUs, s | 0.3; 24; 20 | 1.0; 17; 44 |
+| Thousand statements/s | 216; 155; 188 | 249; 174; 103 |
+| Median COMMIT on one pair, ms | 0.98; 1.12; 1.03 | 1.37; 0.99; 0.92 |
+| on two pairs | 3.36; 4.01; 3.64 | 5.00; 3.44; 3.01 |
+| on four pairs | 4.68; 5.25; 4.86 | 6.81; 4.75; 4.17 |
+
+The host disturbed four of the six runs, so they show no cost, and exclude none. These costs are known only from the code:
+
+- Each commit across pairs takes one more lock, for concurrent index builds, and each call of another pair carries the query's text.
+- A distributed `nextval` waits for a commit on every other pair once for each 4,096 values, or each eighth of those so far.
+- Outside SERIALIZABLE, a statement that calls a volatile routine starts a lock group. An index with routines in its keys and its predicate has twice the entries.
+- `SKIP LOCKED` across pairs can run its statement twice, and waits for a branch in doubt. A subscriber that is far behind slows writers.

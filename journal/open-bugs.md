@@ -6,31 +6,35 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 
 | bug | evidence | why there is no test |
 |---|---|---|
-| [Registered clones stop both originals after an eviction](bugs/eviction-adopts-clone-addresses.md) | One failed test on an overloaded machine | It needs an eviction as the links return. |
-| A branch stays in doubt behind a cut link, in a database of two pairs | An independent tester (a model), on real processes | The networked test cluster has one pair. |
-| Restores to different times without a commit across pairs between them | Reading | One attempt did not reproduce it. |
-| Results after a lost advisory lock; `setval` in a keyless UPDATE's trigger; the delay behind an old branch; a failed block's key that stays locked; orphaned entries in an exclusion constraint or `ON CONFLICT` | Reading | Not attempted |
-| Arbiters that have just become primaries; snapshots of a three-voter pair with one member; slots on a node that joins with a low disk; positions that an earlier release printed | Reading | Not attempted |
-| A subscription's repeated crash and its refused DDL; publications under overload; repeated transaction ids; rows whose text exceeds 257 MiB; deadlocks without the first three pairs | Earlier runs, or reading | Not attempted |
-| Quadratic loops, and slow built-in functions on the write thread | `ALTER TABLE` took 0.4 to 2.7 s on 1,000 partitions and 1.4 to 8.5 s on 2,000. Of about 400 functions, the longest stall left is 0.5 s. | It would be a speed target. |
+| An abandoned pair acknowledges commits | An independent tester (a model): 3 to 8 lost inserts in each of 4 runs | The window is a race of 0.3 to 0.6 s. No fix was tried: a fence needs a lease from the other pairs, on which every commit would depend. |
+| A slow subscriber delays the queries of an idle pair | An independent tester (a model); a regression of 670b99ae | It would be a speed target. `is_falling_behind` compares with the lowest lag ever, and should also require that the lag has not shrunk lately. |
+| A concurrent index build or drop fails a writer with 40P01 | One run of `test_index_builds.py`, whose writers now tolerate it | The cause is unknown. |
+| A restarted routine with a failed block and a clock read gets 40P01 | An independent tester (a model): 19 times in 164 takeovers, and twice without a known one | The cause is unknown. |
+| A restore to before the repair of a shard map; [a new database's name](bugs/new-database-is-unknown-to-gateway.md); a zone's index in another session | An independent tester (a model), or failed tests | Not attempted |
+| `last_value` after the loss of an isolated pair; an INSERT behind an outdated shard map; session state from `set_config`; a routine with over 131,072 locks; printing a large array of times | Reading | Not attempted |
+| A slot whose WAL only failed disks had; a slot without a subscription after a stop of every node; large updates of a subscribed table without a key | Reading | Not attempted |
+| A deferrable unique constraint, and a reference that a cascade can change, are not checked in turn with `AFTER` triggers. `CREATE TABLE AS` of a constant `CASE` keeps collation C. `'"\ud800"'::json ->> 0` is accepted. | Comparison with PostgreSQL 18 | Not attempted |
+| In a distributed database: a view with `LIMIT`, `DISTINCT` or a window is gathered without the outer conditions; a `BEFORE ROW` trigger's setting does not reach the source of `INSERT ... SELECT`; `current_query()` has only part of a redirected script of over 64 statements | Reading | Not attempted |
+| Creating many partitions, and appending to an array in a record's field, take quadratic time | Reading | It would be a speed target. |
 
 ## Seen once by an independent tester (a model), and not followed
 
-- A serializable transaction saw a replaced function's old body on a pair that was still prepared, after the commit was visible elsewhere.
-- `set_config` in another pair's trigger was dropped. `WHERE id IN (SELECT ... SKIP LOCKED)` waited for the skipped row on several pairs.
-- A partition's `ctid` differs from that of the same row through its parent. `--target-name` fails on a drained pair's archive.
-- `'(P1D)'::interval` and `'2020/01/02/10:00'::timestamp` are accepted, which PostgreSQL refuses.
-- A nearly idle gateway refused connections between SIGTERM and its successor's start.
-- `database create` accepts a pair with a replication slot, a prepared transaction or no `public` schema.
+- Two clients of a differential load hung, and did not again. One transaction took 40 s under double faults without a spare. A stall of 4 s occurred while a drained pair's links were cut.
+- `test_archive[postgres18---jobs=4]` failed once, without a kept output. At a load average over 200, so did `test_lock_wait_can_be_cancelled_after_a_kill` and `test_workloads_detect_weaker_statements[1]`.
+- Another pair's damaged restore point fails `--target-name` of a distributed database. `archive enable` fails on a replica. `drain-pair` waits for transactions that only read a copied table.
+- After an upgrade, a polymorphic partition key over a domain keeps its old meaning, so its dump may not load.
+- By reading, the gateway's idle timer ignores the grace period after a takeover, and a rolled-back `RESTART` may leave a sequence's bound lowered.
 
 ## Not checked since 38efb546
 
 - No build with sanitizers. Of the mutations, only the 39 without a recorded check were run; all are detected now.
 - `bench/peak --fault kill pause` ran once, for 40 s at 99d74400. It lost and refused nothing, with stalls of 83 and 282 ms; its p99 of 108 ms includes both rejoins, and was not compared with an earlier version.
   [64 pairs on separate machines](where-the-time-goes.md) ran only at 9d83aa21.
-- Independent testers (models) tried the fixes in groups, and about 35 of their finds were regressions of those fixes. These have had no tester: the choice of a site's node and a replica's promotion without a quorum,
-  the archive of a deleted pair, the repair of a differing pair, a donor's repeated offer of sequence values, the recheck of orphaned index entries, replayed `nextval` calls, and the refused `PREPARE TRANSACTION`.
+- Independent testers (models) tried the fixes in groups, and about 40 of their finds were regressions of those fixes. These have had no tester: 5b9b9907, dffa3142, 4c4374b5, 8c504f61, 54fb11c5, 04678dfb, the promotions and
+  restores of f8066498, and the deferred checks of `DROP SUBSCRIPTION`. The tests of dffa3142, f8066498, 4c4374b5 and several of 736f3ae8 were not run without their fixes.
+- Recorded histories have not checked the 3 s bound, because the machine was overloaded. Upgrades and dumps were barely tested.
+- These open bugs have had no attempt in code: an only member's damaged page, the space for a rollback's undo, a quorum without dedicated arbiters, another `tzdata`, and those in `test_known_differences.py`, `test_key_evaluation.py` and `test_statement_context.py`.
 - At a load average of 130 to 155, nine fault tests exceeded the 3 s or 5 s bound, eight of them within the same 20 s. Whether anything but the overload contributed was not examined.
-- The simulator confirms any recovery that reports "no other voter ran", so a needless wait of that kind passes. [The other relaxed checks](loosened-checks.md) have been reviewed, except that the expected failure of
-  `SKIP LOCKED` across pairs was replaced by tests with a second table.
+- [The relaxed checks](loosened-checks.md) have been reviewed, but not these: `test_first_scan_keeps_up_with_a_writer_that_is_faster` passes with 3,000 rows and batches of 5, which is weaker than its expected failure with 20,000 and 50;
+  that load had not ended after 179 s on an overloaded machine. `test_build_ends_beside_transactions_that_each_take_it_seconds` stops its writer once the build has ended, and `test_cycle_through_concurrent_ddl_is_broken` closes its cycle with `LOCK`.
 - Most of the limits that the manual states in place of a promise have not been reviewed.
