@@ -27,6 +27,9 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 
 ## Not checked since 38efb546
 
+- `.ci/run` has not run to its end since 99d74400, because the host withheld up to a third of the CPU time. At cb47f21f, ctest and pytest outside `tests/fault` passed, as did about 350 of the 1,008 fault tests.
+  One of the first 150 failed at a load average of about 90, and the run was stopped before it printed the name. clang-tidy ran only on changed files.
+  Each worker keeps the idle `shared_cluster` of `tests/distributed` until the end of its run, which took about ten cores.
 - No build with sanitizers. Of the mutations, only the 39 without a recorded check were run; all are detected now.
 - `bench/peak --fault kill pause` ran once, for 40 s at 99d74400. It lost and refused nothing, with stalls of 83 and 282 ms; its p99 of 108 ms includes both rejoins, and was not compared with an earlier version.
   [64 pairs on separate machines](where-the-time-goes.md) ran only at 9d83aa21.
