@@ -33,3 +33,13 @@ def test_shard_key_of_a_domain_whose_check_reads_a_table(create_database, prepar
         for code in codes:
             query = f"SELECT days::text FROM passes WHERE station = '{code}'"
             assert query_column(connection, query) == ["5 days"]
+
+
+def test_created_table_accepts_a_missing_element_of_a_not_null_domain(create_database):
+    database = create_database(2, spares=0)
+    with database.open_connection() as connection:
+        connection.execute("CREATE DOMAIN price AS int NOT NULL")
+        connection.execute("CREATE TABLE fares AS SELECT (ARRAY[1::price])[2] AS fare")
+        assert database.query_each_pair("SELECT count(*) FROM fares WHERE fare IS NULL") == [1, 1]
+        with pytest.raises(errors.NotNullViolation):
+            connection.execute("INSERT INTO fares VALUES (NULL)")

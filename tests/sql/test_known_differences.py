@@ -25,10 +25,6 @@ CASES = {
         "INSERT INTO runs VALUES ('2027-01-05 23:00', 'CST')",
     ),
     "range_partitions_of_documents": (DOCUMENTS, "TABLE high"),
-    "missing_element_of_a_created_column": (
-        "CREATE DOMAIN price AS int NOT NULL",
-        "CREATE TABLE fares AS SELECT (ARRAY[1::price])[2] AS fare",
-    ),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
     "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),
 }

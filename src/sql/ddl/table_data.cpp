@@ -6,6 +6,7 @@
 
 #include "common/digest.h"
 #include "sql/binder/definition_binder.h"
+#include "sql/binder/expression_builder.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/index_builder.h"
@@ -98,6 +99,33 @@ void run_conversions(CatalogEditor& editor, const TableDefinition& old_table,
     throw_object_in_use("write table", old_table.name);
 }
 
+// As in PostgreSQL, a value that already has the domain of its column is not checked again. It can
+// be the NULL of an outer join or of a subscript, or violate a constraint that is NOT VALID.
+// Returns a copy of `plan` that checks only the domains of the columns in `conversions`.
+WritePlanPtr limit_domain_checks(const WritePlan& plan,
+                                 std::span<const ColumnConversion> conversions) {
+  auto result = std::make_shared<WritePlan>(plan);
+  auto next_check = result->domain_checks.begin();
+  for (const ColumnDefinition& column : plan.table->columns) {
+    if (column.domain_id == kNoObject) continue;
+    ExpressionPtr& check = *next_check++;
+    if (std::ranges::count(conversions, column.number, &ColumnConversion::number) == 0)
+      check = make_constant({}, column.type_id);
+  }
+  return result;
+}
+
+// `plan` is an INSERT whose values have the types of their columns. See limit_domain_checks().
+StatementPlanPtr remove_domain_checks(const StatementPlanPtr& plan) {
+  const auto* insert = std::get_if<InsertNode>(&plan->root.plan->operation);
+  if (insert == nullptr || insert->write_plan->domain_checks.empty()) return plan;
+  auto root = std::make_shared<PlanNode>(*plan->root.plan);
+  std::get<InsertNode>(root->operation).write_plan = limit_domain_checks(*insert->write_plan, {});
+  auto result = std::make_shared<StatementPlan>(*plan);
+  result->root.plan = std::move(root);
+  return result;
+}
+
 }  // namespace
 
 TableScanner open_table_scanner(CatalogEditor& editor, const TableDefinition& table) {
@@ -136,7 +164,8 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
     if (!column.is_dropped) slots.push_back(static_cast<Slot>(get_column_index(column.number)));
   }
   StatementRuntime runtime(editor.get_context());
-  TableWriter writer(bind_storage_plan(editor, table, nullptr), runtime, nullptr);
+  TableWriter writer(limit_domain_checks(*bind_storage_plan(editor, table, nullptr), conversions),
+                     runtime, nullptr);
   std::size_t slot_count = table.columns.size();
   for (const ColumnConversion& conversion : conversions) {
     slot_count = std::max<std::size_t>(slot_count, conversion.value.slot_count);
@@ -290,7 +319,7 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
   }
   catch_up_new_indexes(editor.get_context());
   DiscardingSink sink;
-  return run_plan(plan, editor.get_context(), sink);
+  return run_plan(remove_domain_checks(plan), editor.get_context(), sink);
 }
 
 }  // namespace holdfast::sql

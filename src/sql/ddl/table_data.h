@@ -41,7 +41,8 @@ void validate_check(CatalogEditor& editor, const TableDefinition& table,
 void validate_foreign_key(CatalogEditor& editor, const TableDefinition& table,
                           const ForeignKeyDefinition& key);
 
-// Runs INSERT INTO `table` `query`, and returns the row count.
+// Runs INSERT INTO `table` `query`, and returns the row count. `query` has the types of the
+// columns, so their domains are not checked.
 std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& table,
                                 const ast::QueryPtr& query);
 

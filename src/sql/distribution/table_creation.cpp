@@ -22,7 +22,9 @@ std::optional<RelationEntry> find_created_table(const ast::CreateTableAs& creati
 void insert_rows(ObjectId table_id, std::uint64_t row_count, std::string_view rows,
                  ExecutionContext& context) {
   StatementRuntime runtime(context);
-  TableWriter writer(open_written_table(table_id, context), runtime, nullptr);
+  auto plan = std::make_shared<WritePlan>(*open_written_table(table_id, context));
+  plan->domain_checks.clear();  // As in insert_query_rows().
+  TableWriter writer(std::move(plan), runtime, nullptr);
   for (Row row(writer.get_table().columns.size()); row_count > 0; --row_count) {
     for (Value& value : row) read_stored_value(rows, value);
     writer.insert_row(row);
