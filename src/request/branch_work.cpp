@@ -6,7 +6,6 @@
 #include "request/statement_scope.h"
 #include "request/transaction_block.h"
 #include "sql/distribution/pair_fence.h"
-#include "sql/executor/index_catch_up.h"
 #include "txn/two_phase_commit.h"
 #include "txn/vote_pause.h"
 
@@ -236,9 +235,6 @@ class WorkVisitor {
     scope.get_context().statement_time = work.statement_time;
     scope.use_literal_analysis({.literal_analysis = work.literal_analysis});
     if (!work.literal_analysis) scope.get_context().literal_settings = nullptr;
-    // Forwarded rows have no plan that would do this.
-    if (work.operations.empty() || !std::holds_alternative<sql::PausedScan>(work.operations[0]))
-      sql::catch_up_new_indexes(scope.get_context());
     sql::OperationResult result =
         environment_.sql.run_remote_operations(work.operations, scope.get_context());
     scope.finish_step();

@@ -231,3 +231,40 @@ def test_build_in_a_block_locks_only_after_its_waits(database):
         share_lock_query = "SELECT count(*) FROM pg_locks WHERE mode = 'ShareLock' AND granted"
         assert all(database.query_each_pair(share_lock_query))
         builder.execute("COMMIT")
+
+
+def test_forwarded_row_reuses_a_key_after_a_build_within_its_statement(database):
+    """The build commits between two tables of one call to the second pair."""
+    first_key, second_key = database.keys[:2]
+    statement = "CREATE UNIQUE INDEX CONCURRENTLY owner_index ON seats (service_id, owner)"
+    builder, buyer, later_buyer, blocker = (database.open_connection() for _ in range(4))
+    with builder, buyer, later_buyer, blocker:
+        builder.execute(
+            """CREATE TABLE seat_changes (service_id int PRIMARY KEY);
+            SELECT create_distributed_table('seat_changes', 'service_id')"""
+        )
+        sell_seat(builder, second_key, "Bob", seat=2)
+        blocker.execute(f"BEGIN; INSERT INTO seat_changes VALUES ({second_key})")
+        buyer.execute("BEGIN")
+        sell_seat(buyer, first_key, "Ada")
+        build = start_call(builder.execute, statement)
+        wait_until(lambda: database.query_pair(0, "SELECT bool_or(NOT granted) FROM pg_locks"))
+        later_buyer.execute("BEGIN")
+        sell_seat(later_buyer, second_key, None, seat=2)
+        insertion = start_call(
+            later_buyer.execute,
+            f"""DO $$ BEGIN
+                PERFORM FROM seats WHERE service_id = {first_key} AND seat = 2;
+                INSERT INTO seat_changes SELECT unnest(ARRAY[{second_key}]);
+                INSERT INTO seats SELECT unnest(ARRAY[{second_key}]), 6, 'Bob';
+            END $$""",
+        )
+        database.wait_for_waiters(1, 1)
+        buyer.execute("COMMIT")
+        build.result(timeout=20)
+        blocker.execute("ROLLBACK")
+        error = insertion.exception(timeout=20)
+        later_buyer.execute("COMMIT")
+        builder.execute("DROP TABLE seat_changes")
+        assert error is None
+        assert fetch_owners(builder, [second_key], seat=6) == ["Bob"]

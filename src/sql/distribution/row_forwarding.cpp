@@ -10,6 +10,7 @@
 #include "sql/ddl/index_rebuild.h"
 #include "sql/distribution/pair_fence.h"
 #include "sql/executor/foreign_key_enforcer.h"
+#include "sql/executor/index_catch_up.h"
 
 namespace holdfast::sql {
 namespace {
@@ -143,7 +144,10 @@ WritePlanPtr open_written_table(ObjectId table_id, ExecutionContext& context) {
   if (!table) throw_concurrent_change("a table of the statement");
   if (has_outdated_object(*table)) rebuild_outdated_indexes({&table_id, 1}, context);
   CatalogReader catalog(context);
-  return bind_write_plan(catalog.find_table(table_id), {get_function_registry(), catalog, context});
+  WritePlanPtr plan =
+      bind_write_plan(catalog.find_table(table_id), {get_function_registry(), catalog, context});
+  catch_up_new_indexes(context);
+  return plan;
 }
 
 TableWriter& TableWriters::get_writer(ObjectId table_id) {
