@@ -6,7 +6,9 @@
 #include <deque>
 
 #include "common/digest.h"
+#include "txn/provisional_lock.h"
 #include "txn/shard_lock.h"
+#include "txn/system_trees.h"
 
 namespace holdfast {
 namespace {
@@ -26,6 +28,20 @@ constexpr Duration kMinReceiverResetDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxReceiverResetDelay = std::chrono::seconds(10);
 // With many waiters, the searches get at most this part of the write thread, as a divisor.
 constexpr int kSearchTimeDivisor = 20;
+// Exceeds the timeouts under which a concurrent index build holds its SHARE lock or its gate.
+constexpr Duration kMaxProvisionalHoldTime = std::chrono::seconds(10);
+
+// Returns whether `waiter` is a writer that a concurrent index build, `holder_id`, will admit after
+// a timeout. Such a wait is no part of a deadlock, even if the build waits on another pair. The
+// bound is for a build whose routine or commit waits without a timeout.
+bool is_lock_expiring(const LockState& locks, const Waiter& waiter, SessionId holder_id,
+                      TimePoint now) {
+  const LockRequest& request = waiter.request;
+  return (request.space == kIndexBuildLockSpace ||
+          (request.space == kTableLockSpace && request.mode == LockMode::kRowExclusive)) &&
+         has_provisional_lock(locks, holder_id) &&
+         now < waiter.enqueue_time + kMaxProvisionalHoldTime;
+}
 
 }  // namespace
 
@@ -113,6 +129,7 @@ void WaitReporter::follow_waits(const Waiter& start, const TransactionRank& rank
     std::optional<LocalWait> queue_wait;
   };
   const LockState& locks = transactions_.locks.get_state();
+  const TimePoint now = transactions_.scheduler.get_loop().get_time();
   absl::flat_hash_set<SessionId> visited_ids;
   // Of equal requests in one queue, a later one has all blockers of an earlier one.
   absl::flat_hash_map<std::string_view, Ticket, std::hash<std::string_view>> searched_tickets;
@@ -133,7 +150,8 @@ void WaitReporter::follow_waits(const Waiter& start, const TransactionRank& rank
     const auto [searched, is_first] = searched_tickets.try_emplace(waiter->request_bytes);
     if (is_first || !path.queue_wait) {
       locks.find_conflicting_holders(waiter->session_id, waiter->request, [&](SessionId holder_id) {
-        paths.push_front({holder_id, digest.get_hash(), path.queue_wait});
+        if (!is_lock_expiring(locks, *waiter, holder_id, now))
+          paths.push_front({holder_id, digest.get_hash(), path.queue_wait});
         return false;
       });
     }

@@ -7,6 +7,7 @@ import itertools
 import random
 import threading
 import time
+from concurrent.futures import FIRST_EXCEPTION, wait
 from contextlib import contextmanager, suppress
 
 import pytest
@@ -108,7 +109,7 @@ def test_build_continues_on_a_node_that_has_joined_since_its_snapshot(create_dat
 
 @contextmanager
 def run_writers(database, writer_count=4):
-    """Run transactions across pairs during the block. Only a deadlock with DDL may fail one."""
+    """Run transactions across pairs during the block. None may fail."""
     is_finished = threading.Event()
 
     def write_seats(seat):
@@ -119,9 +120,7 @@ def run_writers(database, writer_count=4):
                     return
                 owner = "slow:0.01" if generator.random() < 0.01 else f"{seat}-{count}"
                 is_undone = generator.random() < 0.1
-                with suppress(errors.DeadlockDetected), connection.transaction(
-                    force_rollback=is_undone
-                ):
+                with connection.transaction(force_rollback=is_undone):
                     for key in generator.sample(database.keys, 2):
                         sell_seat(connection, key, owner, seat)
                     connection.execute(
@@ -268,3 +267,67 @@ def test_forwarded_row_reuses_a_key_after_a_build_within_its_statement(database)
         builder.execute("DROP TABLE seat_changes")
         assert error is None
         assert fetch_owners(builder, [second_key], seat=6) == ["Bob"]
+
+
+@contextmanager
+def hold_drop(database, pair_index):
+    """Yield a transaction for which DROP INDEX CONCURRENTLY waits on that pair."""
+    with database.open_connection() as dropper, database.open_connection() as buyer:
+        dropper.execute("CREATE INDEX owner_index ON seats (service_id, owner)")
+        buyer.execute("BEGIN")
+        sell_seat(buyer, database.keys[pair_index], "Ada")
+        drop = start_call(dropper.execute, "DROP INDEX CONCURRENTLY owner_index")
+        try:
+            database.wait_for_waiters(pair_index, 1)
+            yield buyer
+        finally:
+            buyer.execute("COMMIT")
+            drop.result(timeout=20)
+    assert database.query_each_pair(INDEX_COUNT_QUERY) == [0, 0, 0]
+
+
+@pytest.mark.parametrize("pair_index", [0, 1])
+def test_drop_that_waits_on_one_pair_blocks_no_writer_of_another(database, pair_index):
+    with hold_drop(database, pair_index) as buyer:
+        for key in database.keys:
+            sell_seat(buyer, key, "Bob", seat=2)
+
+
+@pytest.mark.xfail(raises=errors.DeadlockDetected, reason="the first pair has locked the index")
+def test_drop_that_waits_on_one_pair_blocks_no_reader_of_the_index_on_another(database):
+    with hold_drop(database, 1) as buyer:
+        buyer.execute(
+            f"SELECT FROM seats WHERE service_id = {database.keys[0]} AND owner = 'Bob' FOR UPDATE"
+        )
+
+
+def test_throttles_of_two_pairs_fail_no_writer(database):
+    """The writers outpace the slow scans, so each pair takes its SHARE lock at intervals."""
+    keys = database.keys[1:]
+    is_finished = threading.Event()
+
+    def write_seats(seat):
+        with database.open_connection() as connection:
+            while not is_finished.is_set():
+                with connection.transaction():
+                    for key in keys if seat % 2 else reversed(keys):
+                        sell_seat(connection, key, str(time.monotonic()), seat)
+                        time.sleep(0.005)
+
+    with database.open_connection() as builder:
+        builder.execute(SLOW_KEY_FUNCTION)
+        builder.execute(
+            """INSERT INTO seats SELECT unnest(%s::int[]), n, 'slow:0.03'
+               FROM generate_series(6, 2000) n""",
+            [keys],
+        )
+        build = start_call(builder.execute, BUILD_INDEX)
+        wait_until_locked(database, -1)
+        writers = [start_call(write_seats, seat) for seat in range(1, 5)]
+        wait(writers, timeout=4, return_when=FIRST_EXCEPTION)
+        is_finished.set()
+        wait(writers)
+        builder.cancel()
+        assert isinstance(build.exception(timeout=20), errors.QueryCanceled)
+    for writer in writers:
+        writer.result()

@@ -455,9 +455,13 @@ std::optional<RelationEntry> lock_relation_with_backoff(CatalogEditor& editor,
   const auto probe_deadlock =
       make_deadlock_probe(table_key, LockMode::kAccessExclusive, editor.get_context());
   if (can_drop_beside_writers(editor, *entry)) {
-    if (!locks.wait_for_current_holders(kTableLockSpace, table_key, LockMode::kAccessExclusive,
-                                        probe_deadlock))
+    const bool has_table_lock = locks.wait_for_current_holders(
+        kTableLockSpace, table_key, LockMode::kAccessExclusive, probe_deadlock);
+    // The table lock would block this pair's writers while another pair waits for them.
+    if (!has_table_lock || editor.get_context().distribution != nullptr) {
+      locks.release_provisional_lock();
       lock_dropped_index(editor, entry->id);
+    }
     return editor.lock_relation(name, LockMode::kShareUpdateExclusive);
   }
   locks.lock_key_with_backoff(kTableLockSpace, table_key, LockMode::kAccessExclusive,
