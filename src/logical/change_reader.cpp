@@ -9,8 +9,6 @@ namespace {
 // Each batch waits in the queues of a worker and of the write thread, so its size bounds the rate.
 constexpr std::size_t kMaxBatchSize = std::size_t{1} << 20;
 constexpr std::size_t kMaxScannedSize = std::size_t{4} << 20;  // By one call.
-// The size of the unread WAL is accurate to a segment.
-constexpr std::uint64_t kUnreadSizeTolerance = std::uint64_t{32} << 20;
 // Computing a restart point visits every open transaction, while all requests wait.
 constexpr Duration kRestartPointInterval = std::chrono::seconds(2);
 
@@ -56,15 +54,22 @@ void ChangeReader::extend_batch(ChangeBatch& batch, StatementTask& task) {
     position_ = {get_scanned_position()};
   batch.end_position = position_;
   const TimePoint now = task.get_scheduler().get_loop().get_time();
+  lag_sample_.scanned_size += scanned_size;
   size_since_restart_point_ += scanned_size;
   if (size_since_restart_point_ >= kMaxScannedSize || now >= next_restart_point_time_)
     add_restart_point(now);
 }
 
-bool ChangeReader::is_falling_behind() {
-  const std::uint64_t size = slots_.get_wal().get_size_after(scanner_.get_lsn());
-  min_unread_size_ = std::min(min_unread_size_, size);
-  return size > std::max(slots_.get_max_wal_size() / 4, min_unread_size_ + kUnreadSizeTolerance);
+bool ChangeReader::is_falling_behind(TimePoint now) {
+  const WriteAheadLog& wal = slots_.get_wal();
+  // Two sizes after the same LSN have the same error, so their difference is exact.
+  const std::uint64_t size = wal.get_size_after(sampled_lsn_);
+  lag_sample_.written_size += size - std::min(size, lag_sample_.unread_size);
+  sampled_lsn_ = scanner_.get_lsn();
+  lag_sample_.unread_size = wal.get_size_after(sampled_lsn_);
+  lag_sample_.time = now;
+  lag_tracker_.add_sample(lag_sample_);
+  return lag_tracker_.is_falling_behind(slots_.get_max_wal_size());
 }
 
 void ChangeReader::store_annotations(const SettledEntry& entry, ChangeBatch& batch) {

@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
-#include <limits>
 
 #include "logical/change_scanner.h"
+#include "logical/lag_tracker.h"
 #include "logical/sender_state.h"
 #include "txn/slot_manager.h"
 
@@ -46,8 +46,8 @@ class ChangeReader final : public SlotReader {
   // Advances the slot, and lets it free the WAL that the commits from `position` on do not need.
   void confirm_position(LogPosition position);
 
-  // Returns whether the unread WAL exceeds a quarter of what a slot may retain, and has grown.
-  [[nodiscard]] bool is_falling_behind();
+  // Samples the lag. See LagTracker::is_falling_behind().
+  [[nodiscard]] bool is_falling_behind(TimePoint now);
 
   [[nodiscard]] std::uint64_t take_spilled_size() { return buffer_.take_spilled_size(); }
   [[nodiscard]] LogPosition get_scanned_position() const {
@@ -84,7 +84,9 @@ class ChangeReader final : public SlotReader {
   std::deque<CommittedLogCursor> restart_points_;  // Not yet confirmed.
   TimePoint next_restart_point_time_ = TimePoint::min();
   std::size_t size_since_restart_point_ = 0;
-  std::uint64_t min_unread_size_ = std::numeric_limits<std::uint64_t>::max();
+  LagTracker lag_tracker_;
+  LagTracker::Sample lag_sample_;
+  Lsn sampled_lsn_{};  // `lag_sample_.unread_size` is that of the WAL after it.
 };
 
 // pg_replication_slot_advance(), on the write thread. Returns the new confirmed position.

@@ -33,12 +33,12 @@ ChangeBatch Sender::read_batch(const SenderState& state, const std::optional<Sta
       activity.reply_time = update->send_time;
     }
 
+    EventLoop& loop = task.get_scheduler().get_loop();
     const auto extend_priority = [&] {
-      if (reader->is_falling_behind()) slots.extend_sender_priority(kPriorityTime);
+      if (reader->is_falling_behind(loop.get_time())) slots.extend_sender_priority(kPriorityTime);
     };
     extend_priority();
 
-    EventLoop& loop = task.get_scheduler().get_loop();
     const TimePoint deadline = loop.get_time() + kMaxWaitTime;
     const bool may_wait = is_at_end_ && !is_keepalive_requested_;
     do {

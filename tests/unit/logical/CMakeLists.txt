@@ -1,0 +1,1 @@
+holdfast_add_test(logical holdfast_logical)
