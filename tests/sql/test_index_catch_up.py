@@ -138,3 +138,27 @@ def test_each_write_is_visited_once(cluster):
         writer.execute("INSERT INTO taxes VALUES (1)")
     assert commit_and_count(writer) == 3
     assert 3 <= len(notices) < 20
+
+
+def test_entries_of_a_build_in_another_zone_are_replaced(create_cluster):
+    cluster = create_cluster(spares=0)
+    blocker, writer, builder = (cluster.open_connection() for _ in range(3))
+    builder.execute(
+        """SET TIME ZONE 'Asia/Shanghai';
+        CREATE TABLE runs (id int PRIMARY KEY, departure timestamptz);
+        INSERT INTO runs VALUES (1, '2027-01-01'), (2, '2027-01-02'), (3, '2027-01-03')"""
+    )
+    blocker.execute("BEGIN; LOCK runs IN ROW EXCLUSIVE MODE")
+    build = start_call(
+        builder.execute, "CREATE UNIQUE INDEX CONCURRENTLY ON runs ((departure AT TIME ZONE 'CST'))"
+    )
+    cluster.wait_for_lock_waiters(1)
+    writer.execute(
+        """SET TIME ZONE 'UTC'; BEGIN; DELETE FROM runs WHERE id = 1;
+        UPDATE runs SET departure = '2027-02-02' WHERE id = 2"""
+    )
+    blocker.execute("COMMIT")
+    build.result(timeout=30)
+    writer.execute("COMMIT")
+    builder.execute("INSERT INTO runs VALUES (4, '2027-01-01'), (5, '2027-01-02')")
+    assert query_value(builder, "SELECT holdfast_check_table('runs')") == 4

@@ -52,10 +52,14 @@ class IndexCatchUp {
       if (!old_row) return;
       const EntrySet current_entries = make_current_entries(key);
       for (const auto& entry : find_old_entries(key, *old_row)) {
+        if (get_definition().reads_session_abbreviations && !has_reverse_entries_ &&
+            !has_entry(entry) && unmatched_row_keys_.insert(key).second)
+          runtime_.charge_memory(key.size() + 2 * sizeof(std::string));
         if (!current_entries.contains(entry) && has_entry(entry))
           access_.get_writer().erase_entry(index_tree_id_, entry.first);
       }
     });
+    erase_unmatched_entries();
     visit_own_writes([this](const std::string& key, const std::optional<std::string>&) {
       for (const auto& entry : make_current_entries(key)) {
         if (!has_entry(entry)) writer_.insert_index_entry(index_, entry.first, entry.second);
@@ -68,6 +72,24 @@ class IndexCatchUp {
   using WriteVisitor =
       absl::FunctionRef<void(const std::string& key, const std::optional<std::string>& old_row)>;
 
+  [[nodiscard]] const IndexDefinition& get_definition() const {
+    return writer_.get_table().indexes[index_];
+  }
+
+  // Scans the index for the entries of `unmatched_row_keys_`.
+  void erase_unmatched_entries() {
+    if (unmatched_row_keys_.empty()) return;
+    std::vector<std::string> entry_keys;
+    Scanner scanner(access_.get_reader(), index_tree_id_, {}, ScanDirection::kForward,
+                    ReadMode::kLatest);
+    while (const Entry* entry = scanner.read_next()) {
+      if (unmatched_row_keys_.contains(
+              get_indexed_row_key(get_definition(), entry->key, entry->value)))
+        entry_keys.emplace_back(entry->key);
+    }
+    for (const std::string& key : entry_keys) access_.get_writer().erase_entry(index_tree_id_, key);
+  }
+
   EntrySet make_entries(const std::string& key, std::string_view stored_row) {
     writer_.get_row_format().decode_row(key, stored_row, row_);
     EntrySet entries;
@@ -78,7 +100,7 @@ class IndexCatchUp {
 
   EntrySet find_old_entries(const std::string& key, std::string_view old_row) {
     if (!has_reverse_entries_) return make_entries(key, old_row);
-    const auto entry = read_stored_entry(writer_.get_table().indexes[index_], key, access_);
+    const auto entry = read_stored_entry(get_definition(), key, access_);
     if (!entry.is_present) return {};
     return {{entry.key, entry.value}, {make_reverse_key(key), entry.key}};
   }
@@ -133,6 +155,8 @@ class IndexCatchUp {
   const TreeId table_tree_id_ = writer_.get_table().tree_id;
   const TreeId index_tree_id_ = writer_.get_table().indexes[index_].tree_id;
   const bool has_reverse_entries_ = has_reverse_entries(writer_.get_table().indexes[index_]);
+  // The rows whose old entry the build may have computed with another meaning of an abbreviation.
+  std::set<std::string, std::less<>> unmatched_row_keys_;
   Row row_ = Row(writer_.get_table().columns.size());
 };
 

@@ -2,15 +2,34 @@
 
 #include <fmt/format.h>
 
+#include "common/digest.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
 #include "sql/functions/function_builder.h"
+#include "sql/index/reverse_entries.h"
 
 namespace holdfast::sql {
 namespace {
+
+// Summarizes the entries of an index, in any order.
+struct EntrySummary {
+  void add_entry(const IndexDefinition& index, KeyValue entry) {
+    ++entry_count;
+    if (!index.reads_session_abbreviations) return;
+    Digest digest;
+    digest.add_values(
+        is_reverse_key(entry.key) ? entry.key : get_indexed_row_key(index, entry.key, entry.value));
+    row_key_checksum += digest.get_hash();
+  }
+
+  std::uint64_t entry_count = 0;
+  // Only for an index whose keys depend on the zone of their writer, which is not stored. It shows
+  // whether the entries refer to the expected rows.
+  std::uint64_t row_key_checksum = 0;
+};
 
 // Reads the statement's snapshot, so it needs no lock.
 class TableChecker {
@@ -23,7 +42,7 @@ class TableChecker {
     for (std::size_t index = 0; index < plan->indexes.size(); ++index) {
       // No statement reads an outdated index, and the next write rebuilds it.
       if (table_.indexes[index].is_primary || plan->indexes[index].is_outdated) continue;
-      expected_entry_counts_[index] = 0;
+      expected_summaries_[index] = {};
     }
   }
 
@@ -31,16 +50,18 @@ class TableChecker {
   std::int64_t check_table() {
     std::int64_t row_count = 0;
     for (TableScanner rows(table_, access_, ReadMode::kSnapshot); rows.read_next(); ++row_count) {
-      for (auto& [index, entry_count] : expected_entry_counts_) {
+      for (auto& [index, summary] : expected_summaries_) {
+        const IndexDefinition& definition = table_.indexes[index];
         writer_.visit_index_entries(index, rows.get_key(), rows.get_row(), [&](KeyValue entry) {
-          check_row_entry(table_.indexes[index], entry, rows.get_row());
-          ++entry_count;
+          if (!definition.reads_session_abbreviations)
+            check_row_entry(definition, entry, rows.get_row());
+          summary.add_entry(definition, entry);
         });
       }
     }
     // Each row has an entry of its own, so with equal counts no other entry exists.
-    for (const auto& [index, entry_count] : expected_entry_counts_) {
-      check_entry_count(table_.indexes[index], entry_count);
+    for (const auto& [index, summary] : expected_summaries_) {
+      check_entry_summary(table_.indexes[index], summary);
     }
     return row_count;
   }
@@ -56,22 +77,26 @@ class TableChecker {
             describe_failing_row(table_, row, runtime_.get_context()));
   }
 
-  void check_entry_count(const IndexDefinition& index, std::uint64_t expected_count) {
+  void check_entry_summary(const IndexDefinition& index, const EntrySummary& expected) {
     Scanner entries(access_.get_reader(), index.tree_id, KeyRange{}, ScanDirection::kForward,
                     ReadMode::kSnapshot);
-    std::uint64_t entry_count = 0;
-    while (entries.read_next() != nullptr) ++entry_count;
-    if (entry_count == expected_count) return;
-    throw_index_corrupted(
-        table_, index,
-        fmt::format("The index has {} entries for {} rows.", entry_count, expected_count));
+    EntrySummary actual;
+    while (const Entry* entry = entries.read_next())
+      actual.add_entry(index, {entry->key, entry->value});
+    if (actual.entry_count != expected.entry_count) {
+      throw_index_corrupted(table_, index,
+                            fmt::format("The index has {} entries for {} rows.", actual.entry_count,
+                                        expected.entry_count));
+    }
+    if (actual.row_key_checksum != expected.row_key_checksum)
+      throw_index_corrupted(table_, index, "The entry for a row refers to another row.");
   }
 
   const TableDefinition& table_;
   DataAccess& access_;
   StatementRuntime runtime_;
   TableWriter writer_;
-  std::map<std::size_t, std::uint64_t> expected_entry_counts_;  // By index in `table_.indexes`.
+  std::map<std::size_t, EntrySummary> expected_summaries_;  // By index in `table_.indexes`.
 };
 
 Value check_table(std::int64_t oid, const CallContext& call) {

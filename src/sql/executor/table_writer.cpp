@@ -20,6 +20,7 @@
 #include "sql/index/tokens.h"
 #include "sql/planner/call_effects.h"
 #include "sql/types/format_settings.h"
+#include "sql/types/storage_encoding.h"
 #include "txn/row_tracker.h"
 
 namespace holdfast::sql {
@@ -41,6 +42,20 @@ bool has_routine_call(const WritePlan& plan) {
 bool is_caused_by_input(SqlState state) {
   return std::ranges::any_of(std::array{"0A", "22", "23", "42", "54"},
                              [&](const char* prefix) { return state.code.starts_with(prefix); });
+}
+
+// Compares the stored bytes, because a pair decodes the old and the new row of a change separately.
+bool has_identical_inputs(const IndexDefinition& index, std::span<const Value> old_row,
+                          std::span<const Value> new_row) {
+  return std::ranges::all_of(index.referenced_columns, [&](ColumnNumber number) {
+    const std::size_t column_index = get_column_index(number);
+    if (new_row[column_index].is_copy_of(old_row[column_index])) return true;
+    std::string old_bytes;
+    std::string new_bytes;
+    append_stored_value(old_bytes, old_row[column_index]);
+    append_stored_value(new_bytes, new_row[column_index]);
+    return old_bytes == new_bytes;
+  });
 }
 
 }  // namespace
@@ -508,7 +523,8 @@ void TableWriter::encode_new_entries(std::span<const Value> row, std::string_vie
   row_entry.value.clear();
   format_.append_value(row_entry.value, row);
 
-  const bool can_keep_entries = !old_row.empty() && !has_index_expressions_ && row_entry.key == key;
+  const bool keeps_row_key = !old_row.empty() && row_entry.key == key;
+  const bool can_keep_entries = keeps_row_key && !has_index_expressions_;
   const auto is_unchanged = [&](const IndexKey& index_key) {
     const std::size_t column_index = get_column_index(index_key.column_number);
     return row[column_index].is_copy_of(old_row[column_index]);
@@ -517,8 +533,12 @@ void TableWriter::encode_new_entries(std::span<const Value> row, std::string_vie
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
     const std::size_t index = get_index_of_tree(tree_index);
     IndexEntry& entry = new_entries_[tree_index];
+    const IndexDefinition& definition = get_table().indexes[index];
+    // This session could compute another entry from the same inputs.
     entry.is_unchanged =
-        can_keep_entries && std::ranges::all_of(get_table().indexes[index].keys, is_unchanged);
+        definition.reads_session_abbreviations
+            ? keeps_row_key && has_identical_inputs(definition, old_row, row)
+            : can_keep_entries && std::ranges::all_of(definition.keys, is_unchanged);
     if (!entry.is_unchanged) encode_index_entry(index, row_entry.key, row, entry);
   }
 }
@@ -592,6 +612,7 @@ void TableWriter::write_reverse_entries(std::optional<std::string_view> old_key,
     RowWriter& writer = runtime_.get_access().get_writer();
     const IndexEntry& old_entry = old_entries_[tree_index];
     const IndexEntry& new_entry = new_entries_[tree_index];
+    if (new_key && new_entry.is_unchanged) continue;
     const bool had_entry = old_key && old_entry.is_present;
     const bool has_entry = new_key && new_entry.is_present;
     if (had_entry && has_entry && old_key == new_key && old_entry.key == new_entry.key) continue;

@@ -65,6 +65,19 @@ TEST_F(IndexCheckTest, AnEntryWithoutARowFailsTheCheckAndAnUpsertUntilTheIndexIs
   EXPECT_EQ(run_sql(kCheckQuery), "3");
 }
 
+TEST_F(IndexCheckTest, ComparesTheRowKeysOfAnIndexOnAZoneAbbreviation) {
+  set_up_database(R"(
+      ALTER TABLE bookings DROP CONSTRAINT bookings_seat_key;
+      DROP INDEX bookings_lower_idx;
+      CREATE UNIQUE INDEX bookings_seat_key ON bookings
+          ((seat + 0 * extract(hour FROM to_timestamp(id) AT TIME ZONE 'CST')::int)))");
+  EXPECT_EQ(run_sql(kCheckQuery), "3");
+  overwrite_entry(21, 2);
+  EXPECT_EQ(run_sql(kCheckQuery), kExpectedError);
+  overwrite_entry(21, std::nullopt);
+  EXPECT_EQ(run_sql(kCheckQuery), kExpectedError);
+}
+
 TEST_F(IndexCheckTest, RejectsARelationThatIsNotATable) {
   EXPECT_EQ(get_sql_error("SELECT holdfast_check_table('bookings_pkey')").sqlstate,
             sqlstate::kWrongObjectType);
