@@ -25,6 +25,8 @@ def pytest_xdist_auto_num_workers():
 
 
 def pytest_collection_modifyitems(items):
+    """A worker keeps its shared_cluster until it exits, so the tests that use one come last."""
+    items.sort(key=lambda item: "shared_cluster" in item.fixturenames)
     items.sort(key=lambda item: item.get_closest_marker("long_running") is None)
 
 
