@@ -452,6 +452,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Pairs gave equal ids to rows without a primary key](bugs/pairs-have-equal-row-ids.md)
 - [A new increment or setval made pairs return sequence values again](bugs/pairs-repeat-sequence-values.md)
 - [Concurrent DDL dropped a table on some pairs only](bugs/pairs-resolve-ddl-separately.md)
+- [A test's parallel restore into PostgreSQL deadlocked](bugs/parallel-restore-into-postgres-deadlocks.md)
 - [A parameter had only the base type of its domain](bugs/parameter-without-domain.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)

@@ -50,7 +50,8 @@ def test_archive(tools, source_uri, holdfast_uri, tmp_path, check_round_trip, op
         tools.run_program("pg_restore", holdfast_uri, *options, archive_path)
         check_round_trip()
     returned_uri = tools.create_database()
-    tools.run_program("pg_restore", returned_uri, "--exit-on-error", option, archive_path)
+    # With --jobs, PostgreSQL can deadlock while it attaches the indexes of subpartitions.
+    tools.run_program("pg_restore", returned_uri, "--single-transaction", archive_path)
     assert read_contents(returned_uri) == read_contents(source_uri)
 
 
