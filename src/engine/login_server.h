@@ -3,6 +3,7 @@
 #include <deque>
 #include <variant>
 
+#include "engine/abandonment_monitor.h"
 #include "engine/branch_login.h"
 #include "engine/branch_resolver.h"
 #include "engine/login.h"
@@ -32,7 +33,8 @@ class LoginServer {
 
   void answer_calls();
   // A pair can join a database at any time, and that has no effect before the next login.
-  void look_up_database();
+  void look_up_database(
+      AbandonmentMonitor::StartKind start_kind = AbandonmentMonitor::StartKind::kJoin);
   // Keeps the pairs of `membership_` current, and reports them.
   void follow_shard_map();
   void answer_call(ClientId client_id, const SaltRequest& request);
@@ -60,6 +62,7 @@ class LoginServer {
   // first.
   std::optional<sql::Membership> membership_;
   std::optional<BranchResolver> branch_resolver_;
+  std::optional<AbandonmentMonitor> abandonment_monitor_;
   std::deque<WaitReporter> wait_reporters_;
   std::optional<SponsorChecker> sponsor_checker_;
   bool is_joining_ = false;

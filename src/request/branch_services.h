@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "request/abandonment.h"
 #include "sql/distribution/branch_gate.h"
 
 namespace holdfast {
@@ -17,6 +18,7 @@ struct BranchServices {
   std::function<std::string(std::string_view query)> relay_outcome_query;
   bool has_resolver = false;  // Without one, the relay is not set.
   sql::BranchGate gate;
+  AbandonmentGate abandonment_gate;
 };
 
 }  // namespace holdfast

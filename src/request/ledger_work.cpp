@@ -7,6 +7,7 @@
 
 #include "request/branch_messages.h"
 #include "sql/catalog/catalog_reader.h"
+#include "sql/distribution/pair_changes.h"
 #include "sql/distribution/pair_fence.h"
 #include "sql/distribution/sequence_shares.h"
 #include "sql/distribution/shard_map_store.h"
@@ -106,6 +107,33 @@ std::monostate run_work(const LedgerAdoption& adoption, DataAccess& access,
   return {};
 }
 
+std::monostate run_work(const AbandonmentNotice& /*notice*/, DataAccess& access,
+                        const sql::DatabaseMember& /*member*/) {
+  access.assert_write_thread();
+  VersionStore& versions = access.get_manager().versions;
+  versions.set_counter(kAbandonmentNoticeCounter,
+                       versions.get_counter(kAbandonmentNoticeCounter).value_or(0) + 1);
+  return {};
+}
+
+AbandonmentAnswer run_work(const AbandonmentQuery& query, DataAccess& access,
+                           const sql::DatabaseMember& member) {
+  access.assert_write_thread();
+  // The lock is released after the publication of the map, so it is read first.
+  const std::vector<PairIndex> pending_pairs =
+      sql::list_pending_abandonments(access.get_manager().locks.get_state());
+  AbandonmentAnswer answer{std::ranges::count(pending_pairs, query.pair) > 0};
+  if (std::ranges::count(sql::read_map_history(access).absent_pairs, query.pair) > 0)
+    answer.map = *sql::ShardMapReader(member).read_map(access, ReadMode::kLatest);
+  return answer;
+}
+
+std::monostate run_work(const AbandonmentAdoption& adoption, DataAccess& access,
+                        const sql::DatabaseMember& /*member*/) {
+  sql::adopt_abandonment(adoption.map, access);
+  return {};
+}
+
 }  // namespace
 
 LedgerPlan make_ledger_plan(TransactionManager& manager, const Session& session) {
@@ -146,7 +174,8 @@ bool needs_transaction(const LedgerWork& work) {
   return std::holds_alternative<ShareRequest>(work) ||
          std::holds_alternative<BoundAnnouncement>(work) ||
          std::holds_alternative<LedgerCompaction>(work) ||
-         std::holds_alternative<LedgerAdoption>(work);
+         std::holds_alternative<LedgerAdoption>(work) ||
+         std::holds_alternative<AbandonmentAdoption>(work);
 }
 
 void run_ledger_work(Session& session, const LedgerWork& work) {

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "request/abandonment.h"
 #include "session/session.h"
 #include "sql/catalog/sequence_bounds.h"
 #include "sql/distribution/map_changes.h"
@@ -81,7 +82,8 @@ struct LedgerAdoption {
 };
 
 using LedgerWork = std::variant<LedgerQuery, EntryQuery, CompletionQuery, ShareRequest,
-                                BoundAnnouncement, LedgerCompaction, LedgerAdoption>;
+                                BoundAnnouncement, LedgerCompaction, LedgerAdoption,
+                                AbandonmentNotice, AbandonmentQuery, AbandonmentAdoption>;
 
 // Returns whether `work` needs a transaction, which must commit before the answer counts.
 bool needs_transaction(const LedgerWork& work);

@@ -26,4 +26,7 @@ inline constexpr TreeId kOfferedShareCounter{102};
 // The time as of which the pair's data was last restored, in microseconds since the Unix epoch.
 inline constexpr TreeId kRestoreTimeCounter{103};
 
+// The number of received notices of an abandonment. See engine/abandonment_monitor.h.
+inline constexpr TreeId kAbandonmentNoticeCounter{104};
+
 }  // namespace holdfast

@@ -18,6 +18,21 @@ namespace holdfast::sql {
 namespace {
 
 constexpr std::uint32_t kMaxSequencePeriod = 1 << 20;
+// In kShardLockSpace. The transaction that abandons a pair locks it, and that pair's key.
+constexpr std::string_view kAbandonmentLockKey = "x";
+
+std::string make_abandonment_lock_key(PairIndex pair) {
+  return fmt::format("{}{}", kAbandonmentLockKey, to_integer(pair));
+}
+
+void wait_for_fence(PairIndex pair, DataAccess& access) {
+  for (const std::string& key : {make_abandonment_lock_key(pair), std::string(kAbandonmentLockKey)})
+    access.get_locks().lock_key(kShardLockSpace, key, LockMode::kAccessExclusive);
+  // A stall of this process sends no notices, and counts as one interval.
+  constexpr Duration kInterval = std::chrono::milliseconds(100);
+  for (Duration wait_time{}; wait_time < kAbandonmentDelay; wait_time += kInterval)
+    access.sleep_for(kInterval);
+}
 
 struct CopiedEntry {
   TreeId tree_id{};
@@ -167,10 +182,34 @@ void abandon_pair(PairIndex pair, ExecutionContext& context) {
         to_integer(pair) + 1, kComparisonSetting));
   }
   check_no_joining_pair(map);
+  wait_for_fence(pair, context.access);
   for (const ShardAssignment& assignment : std::vector(map.assignments)) {
     if (assignment.pair == pair) map.assign_shards({assignment.shards, kFirstPair});
   }
   remove_absent_pair(pair, std::move(map), context);
+}
+
+std::vector<PairIndex> list_pending_abandonments(const LockState& locks) {
+  const auto is_locked = [&](std::string_view key) {
+    const LockRequest request{kShardLockSpace, LockMode::kAccessShare, LockScope::kTransaction,
+                              LockTarget::make_key(key)};
+    return locks.find_conflicting_holders(SessionId{}, request, [](SessionId) { return true; });
+  };
+  if (!is_locked(kAbandonmentLockKey)) return {};
+  std::vector<PairIndex> pairs;
+  for (std::size_t index = 0; index < kMaxPairCount; ++index) {
+    const auto pair = static_cast<PairIndex>(index);
+    if (is_locked(make_abandonment_lock_key(pair))) pairs.push_back(pair);
+  }
+  return pairs;
+}
+
+void adopt_abandonment(const ShardMap& map, DataAccess& access) {
+  for (const std::string_view key : {kShardMapLockKey, kPairListLockKey})
+    access.get_locks().lock_key(kShardLockSpace, key, LockMode::kAccessExclusive);
+  access.get_locks().lock_range(kShardLockSpace, make_prefix_range(kShardLockKeyPrefix),
+                                LockMode::kAccessExclusive);
+  store_shard_map(access, map);
 }
 
 void run_operation(const PairListLock& /*lock*/, ExecutionContext& context) {

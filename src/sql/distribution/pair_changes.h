@@ -4,8 +4,11 @@
 // one of the first four has no effect.
 
 #include "sql/distribution/remote_operation.h"
+#include "txn/data_access.h"
 
 namespace holdfast::sql {
+
+inline constexpr Duration kAbandonmentDelay = std::chrono::seconds(5);
 
 // Gives the pair the next index, and half of one pair's share of the sequences.
 void reserve_pair_slot(PairId pair_id, ExecutionContext& context);
@@ -13,8 +16,13 @@ void reserve_pair_slot(PairId pair_id, ExecutionContext& context);
 // joined. The statement's further steps complete that.
 void start_pair_activation(PairIndex pair, ExecutionContext& context);
 void remove_empty_pair(PairIndex pair, ExecutionContext& context);
-// Removes a pair without its help. The first pair gets its shards, but not their rows.
+// Removes a pair without its help. The first pair gets its shards, but not their rows. It waits for
+// kAbandonmentDelay first; see engine/abandonment_monitor.h.
 void abandon_pair(PairIndex pair, ExecutionContext& context);
+// Returns the pairs that open transactions of the first pair are abandoning. Never suspends.
+std::vector<PairIndex> list_pending_abandonments(const LockState& locks);
+// For an abandoned pair. Stores `map`, which no longer has it, once no transaction uses a shard.
+void adopt_abandonment(const ShardMap& map, DataAccess& access);
 
 void run_operation(const PairListLock& lock, ExecutionContext& context);
 void run_operation(const CopiedEntries& copied, ExecutionContext& context);
