@@ -5,6 +5,23 @@
 #include "txn/transaction_handle.h"
 
 namespace holdfast {
+namespace {
+
+// A restarted routine can take locks that its earlier attempt no longer had, or never had, when it
+// queued. A cycle through that queue entry is no deadlock, so it removes the entry. If the routine
+// repeats the request, that searches for cycles again.
+void cancel_inherited_wait_on_deadlock(LockTable& locks, SessionId session_id) {
+  const auto has_inactive_wait = [&locks, session_id] {
+    const Waiter* waiter = locks.get_state().find_waiter(session_id);
+    return waiter != nullptr && waiter->grant_signal == nullptr;
+  };
+  if (!has_inactive_wait()) return;
+  locks.set_deadlock_handler(session_id, [&locks, session_id, has_inactive_wait] {
+    if (has_inactive_wait()) locks.cancel_wait(session_id);
+  });
+}
+
+}  // namespace
 
 template <typename Function>
 bool LockClient::request_lock(const LockRequest& request, WaitPolicy policy, WriterWait writer_wait,
@@ -169,7 +186,11 @@ void LockClient::start_routine_group(
     return;
   const std::optional<SavepointNumber> number = start_group();
   LockClaims* claims = handle->find_lock_claims();
-  if (number && claims != nullptr) claims->add_routine_group(*number);
+  if (!number || claims == nullptr) return;
+  claims->add_routine_group(*number);
+  task_.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
+    cancel_inherited_wait_on_deadlock(task_.get_manager().locks, task_.get_session_id());
+  });
 }
 
 bool LockClient::acquire_lock(const LockRequest& request, WaitPolicy policy,
@@ -190,7 +211,9 @@ bool LockClient::acquire_lock(const LockRequest& request, WaitPolicy policy,
     });
   }
   const absl::Cleanup remove_handler = [&] {
-    if (has_handler) manager.locks.set_deadlock_handler(session_id, nullptr);
+    if (!has_handler) return;
+    manager.locks.set_deadlock_handler(session_id, nullptr);
+    cancel_inherited_wait_on_deadlock(manager.locks, session_id);
   };
   const bool had_met_conflict = std::exchange(has_met_conflict_, true);  // A deadlock throws.
   const LockResult result = task_.get_manager().locks.acquire_lock(

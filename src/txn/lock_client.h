@@ -116,7 +116,7 @@ class LockClient {
   [[nodiscard]] SavepointNumber get_savepoint_number() const { return savepoint_number_; }
   void set_savepoint_number(SavepointNumber number) { savepoint_number_ = number; }
   // Precedes a volatile routine. The first call outside a write list runs `start_group`, which
-  // gives later locks a new savepoint number. See lock_claims.h. Never suspends.
+  // gives later locks a new savepoint number. See lock_claims.h. Suspends in a restart.
   void start_routine_group(absl::FunctionRef<std::optional<SavepointNumber>()> start_group);
   // See LockTable::find_blockers().
   [[nodiscard]] std::vector<SessionId> find_blockers(SessionId session_id) {

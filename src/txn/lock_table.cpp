@@ -367,6 +367,7 @@ void LockTable::release_advisory_locks_if(
 }
 
 void LockTable::release_all_locks(SessionId session_id) {
+  deadlock_handlers_.erase(session_id);
   cancel_wait(session_id);
   release_transaction_locks(session_id);
   release_turn(session_id);

@@ -128,6 +128,7 @@ void TransactionHandle::finish_step(bool keeps_reservations) {
     summary_.has_step_state = false;
     post_effect([=, claims = std::move(claims)](TransactionManager& manager, SessionId session_id) {
       manager.finish_step(session_id);
+      if (claims) manager.locks.set_deadlock_handler(session_id, nullptr);
       if (keeps_reservations) return;
       if (claims) return claims->release_unclaimed_locks(manager, session_id);
       manager.versions.roll_back_writes(session_id, manager.versions.get_next_write_id());

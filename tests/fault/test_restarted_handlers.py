@@ -1,7 +1,8 @@
 """The EXCEPTION blocks of a statement that a takeover restarts keep and release the right locks."""
 
 import pytest
-from postgres_tools import query_column, start_call
+from holdfast_tools.cluster import wait_until
+from postgres_tools import query_column, query_value, start_call
 from psycopg import errors
 
 SCHEMA = """
@@ -91,6 +92,42 @@ def test_routine_that_locks_in_order_meets_no_deadlock(cluster, value):
     replace_primary(cluster)
     holder.execute("COMMIT")
     assert [call.exception(timeout=30) for call in calls] == [None, None]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["PERFORM FROM seats WHERE id = 3 FOR UPDATE", "UPDATE seats SET holder = '' WHERE id = 3"],
+    ids=["lock", "update"],
+)
+def test_wait_of_the_earlier_attempt_closes_no_cycle(cluster, statement):
+    holder, caller, other = open_connections(cluster, 3)
+    holder.execute("CREATE TABLE pauses (id int); CREATE SEQUENCE attempts")
+    holder.execute("BEGIN; SELECT FROM seats WHERE id = 1 FOR UPDATE")
+    call = start_waiter(
+        cluster,
+        caller,
+        f"""DO $$ BEGIN
+            PERFORM clock_timestamp();
+            BEGIN
+                {statement};
+                PERFORM nextval('attempts');
+                WHILE EXISTS (SELECT FROM pauses) LOOP PERFORM pg_sleep(0.01); END LOOP;
+                RAISE 'undo';
+            EXCEPTION WHEN raise_exception THEN NULL;
+            END;
+            PERFORM FROM seats WHERE id = 1 FOR UPDATE;
+        END $$""",
+        1,
+    )
+    other.execute("INSERT INTO pauses VALUES (1)")
+    replace_primary(cluster)
+    # The restart has row 3 again, and still has the earlier attempt's queue entry for row 1.
+    wait_until(lambda: query_value(other, "SELECT last_value FROM attempts") > 1)
+    request = start_call(holder.execute, "SELECT FROM seats WHERE id = 3 FOR UPDATE; COMMIT")
+    blockers = f"SELECT cardinality(pg_blocking_pids({holder.info.backend_pid}))"
+    wait_until(lambda: request.done() or query_value(other, blockers) > 0)
+    other.execute("DELETE FROM pauses")
+    assert [request.exception(timeout=30), call.exception(timeout=30)] == [None, None]
 
 
 def test_trigger_of_copy_that_locks_in_order_meets_no_deadlock(cluster):
