@@ -24,15 +24,22 @@ std::set<LedgerKey> list_different_keys(const std::map<PairIndex, LedgerAnswer>&
   return keys;
 }
 
-// The comparison of the definitions and of the copied rows covers every other tree.
+// The comparison of the definitions and of the copied rows covers every other tree. An unverified
+// pair may have lost the creation of a table, but a verified one that lacks it has dropped it.
 std::optional<std::string> find_table_name(const LedgerKey& key,
+                                           const std::set<PairIndex>& unverified_pairs,
                                            const std::map<PairIndex, LedgerAnswer>& answers) {
   if (key.tree_id == kDeferredCheckTree) return "any table that a deferred trigger writes";
-  const auto& names = answers.at(key.link.coordinator).table_names;
-  const auto entry = names.find(key.tree_id);
-  if (entry == names.end() || !answers.at(key.link.participant).table_names.contains(key.tree_id))
-    return std::nullopt;
-  return entry->second;
+  std::optional<std::string> name;
+  for (const auto& [pair, answer] : answers) {
+    if (const auto entry = answer.table_names.find(key.tree_id);
+        entry != answer.table_names.end()) {
+      if (!name || pair == key.link.coordinator) name = entry->second;
+    } else if (key.link.contains(pair) && !unverified_pairs.contains(pair)) {
+      return std::nullopt;
+    }
+  }
+  return name;
 }
 
 // A rewrite keeps a table's rows, but not the checksums of its tree. So nothing shows which
@@ -66,7 +73,7 @@ LedgerDifferences compare_ledgers(PairIndex own_pair, const std::set<PairIndex>&
   for (const LedgerKey& key : list_different_keys(answers)) {
     const auto [coordinator, participant] = key.link;
     differences.pairs.insert({coordinator, participant});
-    if (std::optional<std::string> name = find_table_name(key, answers)) {
+    if (std::optional<std::string> name = find_table_name(key, unverified_pairs, answers)) {
       differences.table_names.insert(std::move(*name));
       has_lost_rows |= key.writer == own_pair;
     }

@@ -43,6 +43,20 @@ def test_rewritten_table_is_named_until_the_loss_is_accepted(create_database):
     repair_database(database, ACCEPTANCE)
 
 
+def test_transaction_with_rows_of_a_lost_table_is_reported(create_database):
+    database = create_database(2)
+    with lose_commits(database, 1) as connection:
+        connection.execute("CREATE TABLE refunds (service_id int PRIMARY KEY)")
+        connection.execute("SELECT create_distributed_table('refunds', 'service_id')")
+        with connection.transaction():
+            sell_seat(connection, database.keys[0], "Ada")
+            connection.execute("INSERT INTO refunds VALUES (%s)", [database.keys[1]])
+    assert "partly committed in: public.refunds, public.seats." in read_refusal(database)
+    detail = read_refusal_after(database, "DROP TABLE IF EXISTS refunds")
+    assert detail.endswith("partly committed in: public.seats.")
+    repair_database(database, ACCEPTANCE)
+
+
 def test_shard_that_has_left_and_returned_is_reported(create_database):
     database = create_database(2)
     shard = f"holdfast_key_shard({database.keys[1]})"
