@@ -203,3 +203,20 @@ def test_bulk_insert_fits_the_transaction_memory(create_cluster, postgres_uri, o
     )
     link.check_tables("legs", "ends")
     assert query_value(link.subscriber, LAST_ERROR) == ""
+
+
+@pytest.mark.parametrize("source_type, target_type", [("citext", "citext"), ("label", "text")])
+def test_binary_array_may_have_the_publishers_element_oid(
+    cluster, postgres_uri, source_type, target_type
+):
+    link = Link(postgres_uri, cluster)
+    link.execute_on_both("CREATE EXTENSION citext; CREATE DOMAIN label AS text")
+    link.publisher.execute(f"CREATE TABLE users (id int PRIMARY KEY, names {source_type}[])")
+    link.subscriber.execute(f"CREATE TABLE users (id int PRIMARY KEY, names {target_type}[])")
+    link.subscribe_to_all("WITH (binary)")
+    link.publisher.execute("INSERT INTO users VALUES (1, '{a,B}')")
+    names = "SELECT names::text FROM users"
+    wait_until(
+        lambda: query_column(link.subscriber, names) or query_value(link.subscriber, LAST_ERROR)
+    )
+    assert query_column(link.subscriber, names) == ["{a,B}"]

@@ -259,7 +259,7 @@ std::optional<TypeId> parse_user_type_name(std::string_view text, CatalogReader&
   const auto names = parse_identifier_list(text.substr(0, text.size() - (is_array ? 2 : 0)), '.');
   if (!names || names->empty() || names->size() > 2) return std::nullopt;
   const auto type = find_type(names->size() == 2 ? names->front() : "", names->back(), catalog);
-  if (!type || !is_user_type(*type)) return std::nullopt;
+  if (!type || (!is_user_type(*type) && get_owning_extension(*type).empty())) return std::nullopt;
   return is_array ? get_array_type(*type) : *type;
 }
 

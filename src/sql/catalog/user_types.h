@@ -14,7 +14,7 @@ std::optional<TypeId> find_type(std::string_view schema, std::string_view name,
                                 CatalogReader& catalog);
 // Like find_type, but throws 42704, 3F000 or 0A000.
 TypeId get_type(std::string_view schema, std::string_view name, CatalogReader& catalog);
-// Accepts regtype input such as `sales."State"[]`. Returns nothing unless it names a user type.
+// Accepts regtype input such as `sales."State"[]`. Returns only a user or an extension type.
 std::optional<TypeId> parse_user_type_name(std::string_view text, CatalogReader& catalog);
 
 // The inverse. Returns nothing if the user type does not exist.

@@ -17,6 +17,8 @@ namespace {
 
 using enum TypeId;
 
+// From here on, as for an extension's type or a domain, each database has other OIDs.
+constexpr std::uint32_t kFirstUnstableOid = 10000;
 constexpr char kJsonbVersion = 1;
 constexpr std::uint16_t kNumericPositive = 0x0000;
 constexpr std::uint16_t kNumericNegative = 0x4000;
@@ -67,8 +69,10 @@ class BinaryReader : private BinaryInput {
     const auto dimension_count = read_number<std::int32_t>();
     require_format(dimension_count >= 0, "invalid number of dimensions");
     require_format(read_number<std::uint32_t>() <= 1, "invalid flags");
-    const auto actual_type = get_type_by_oid(read_number<std::uint32_t>());
-    if (actual_type != element_type) {
+    const auto actual_oid = read_number<std::uint32_t>();
+    const TypeId actual_type = get_type_by_oid(actual_oid);
+    if (actual_type != element_type && actual_oid < kFirstUnstableOid &&
+        get_type_oid(element_type) < kFirstUnstableOid) {
       throw_formatted_error(sqlstate::kDatatypeMismatch,
                             "binary data has array element type {} instead of expected {}",
                             format_type_name(actual_type), format_type_name(element_type));

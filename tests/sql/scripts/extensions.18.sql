@@ -3,6 +3,7 @@ SELECT digest('a', 'md5');
 SELECT 'a'::text % 'b';
 CREATE SCHEMA extensions;
 CREATE EXTENSION citext;
+SELECT 'public.citext'::regtype, to_regtype('public.citext[]'), to_regtype('"citext"');
 CREATE EXTENSION pg_trgm;
 CREATE EXTENSION pgcrypto SCHEMA extensions;
 CREATE EXTENSION unaccent;
