@@ -19,6 +19,8 @@ using ReplyUse = BranchSession::ReplyUse;
 constexpr int kMaxInspectedMessageCount = 12;
 // Added to an IdleTimeout, so that the pair normally ends its session first.
 constexpr Duration kIdleTimeoutMargin = std::chrono::seconds(1);
+// A pair postpones its own deadline by up to both margins together after a takeover.
+constexpr Duration kTakeoverMargin = std::chrono::seconds(2);
 constexpr auto kWriteCommands =
     std::to_array<std::string_view>({"BEGIN", "INSERT", "UPDATE", "DELETE", "MERGE"});
 
@@ -290,7 +292,17 @@ void RoutedSession::deliver_reply(ReplyStatus status, std::string_view output) {
 
 void RoutedSession::start_idle_timer() {
   if (idle_timeout_ == Duration::zero()) return;
-  idle_timer_ = std::make_unique<Timer>(database_.get_loop(), [this] {
+  const auto get_primary_status = [this] {
+    const PairClient* client =
+        active_ != nullptr ? database_.find_client(active_->get_pair()) : nullptr;
+    return client != nullptr ? client->get_primary_status() : NodeStatus{};
+  };
+  EventLoop& loop = database_.get_loop();
+  const TimePoint deadline = loop.get_time() + idle_timeout_ + kIdleTimeoutMargin;
+  const NodeStatus first_status = get_primary_status();
+  idle_timer_ = std::make_unique<Timer>(loop, [=, this, &loop] {
+    if (get_primary_status() != first_status && loop.get_time() < deadline + kTakeoverMargin)
+      return idle_timer_->start_at(deadline + kTakeoverMargin);
     std::string payload;
     postgres::append_error(payload,
                            {sqlstate::kIdleInTransactionSessionTimeout,
@@ -298,7 +310,7 @@ void RoutedSession::start_idle_timer() {
                            postgres::Severity::kFatal);
     run_observed_change([&] { report_end(payload); });
   });
-  idle_timer_->start_after(idle_timeout_ + kIdleTimeoutMargin);
+  idle_timer_->start_at(deadline);
 }
 
 void RoutedSession::report_end(std::string_view payload) {

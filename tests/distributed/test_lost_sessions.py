@@ -1,6 +1,8 @@
 """What a connection gets and keeps after it has lost its session on one pair."""
 
+import select
 import signal
+import time
 from contextlib import closing
 
 import pytest
@@ -25,6 +27,24 @@ def test_idle_timeout_frees_the_locks_of_a_transaction_that_has_lost_a_pair(crea
         with database.open_connection() as rival:
             rival.execute("SET lock_timeout = '10s'")
             sell_seat(rival, database.keys[0], "Bob")
+
+
+def test_takeover_postpones_the_idle_timeout(create_database):
+    database = create_database(2)
+    primaries = [database.cluster.find_node("primary", pair_index) for pair_index in range(2)]
+    with closing(database.open_connection()) as holder:
+        holder.execute("SET idle_in_transaction_session_timeout = '3s'; BEGIN")
+        sell_seat(holder, database.keys[0], "Ada")
+        start_time = time.monotonic()
+        sell_seat(holder, database.keys[1], "Ada")
+        time.sleep(2)
+        for node in primaries:
+            node.send_signal(signal.SIGKILL)
+        assert select.select([holder], [], [], 30)[0]
+        # The timeout starts again, or else it ends no session in the 2 s after a later takeover.
+        assert time.monotonic() - start_time > 4.9
+        with pytest.raises(errors.Error, match="idle-in-transaction timeout"):
+            holder.execute("COMMIT")
 
 
 def test_idle_timeout_spares_a_transaction_that_runs_statements(database):
