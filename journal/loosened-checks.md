@@ -65,3 +65,38 @@ the script's full search. That caught 34. The others got a scripted test each, w
 | An effect shares a batch with its session record | `WorkerStopTest.RollbackIsNotMirroredBeforeItsSessionRecord` |
 
 The rules that already had a check were not run again.
+
+## Every test line that was removed or changed from 38efb546 to 9ffa87a3
+
+Another model, which had written none of the changes, read them. It left out `test_index_builds.py`.
+
+| change | verdict |
+|---|---|
+| `test_first_scan_keeps_up_with_a_writer_that_is_faster` got 3,000 rows and batches of 5 (a0f5c765) | Loosened, and restored as an expected failure. The throttle admits half a row for each row that the build applies, and more for the sort and before it starts. The rounds add up to about 1.5 times the table, and the writer stops at 1.25 times. With a writer that did not stop, the build ended at batches 605, 636, 667 and 751, against the 500 allowed. The test takes 90 s on a busy machine, and cannot fail sooner. The smaller load stays as `test_first_scan_throttles_a_writer_of_small_transactions`. |
+| `test_build_ends_beside_transactions_that_each_take_it_seconds` stops once the build has ended | Kept. The build has the same load, and must still end before the 20th batch does. |
+| `test_cycle_through_concurrent_ddl_is_broken` closes its cycle with `LOCK` | Kept, because a build no longer blocks the former write. That schedule had no test left, and is now `test_writer_for_which_concurrent_ddl_waits_is_not_stuck_on_another_pair`. |
+| `test_lookup_by_a_zone_does_not_depend_on_the_writer` upserts before it changes the zone (72742657) | Kept, because the former result differed from PostgreSQL 18's. The former order is compared with that server in `test_upsert_by_an_abbreviation_from_another_zone_matches_postgres`. |
+| Role changes no longer wait for an open password change | The new tests never checked that the password's commit keeps those changes, and had dropped `NOLOGIN`. `test_password_change_keeps_the_role_changes_that_overtook_it` does both. The timeout of 5 s instead of 200 ms is as strict, since the holder stays open. |
+| `wait_for_database` in `test_shard_moves.py` and `test_restore_of_changed_pairs.py` | It avoids [a bug](bugs/new-database-is-unknown-to-gateway.md) that neither test aims at. |
+| `test_restarted_handlers.py`, `test_subscription_limits.py`, `test_forced_promotion.py`, `test_job_queues.py`, `test_asyncpg_user_types.py` | Kept. Each runs at least the former statements, and asserts more. |
+| Cases left `test_known_differences.py` and `test_open_bugs.py` | Kept. They are ordinary tests now, in the scripts `element_domains`, `search_order`, `stored_abbreviations` and `changed_index_functions`, and in `test_lost_sessions.py` and `test_job_queues.py`. |
+| Generated scripts no longer bound their refused statements | Stricter: every refusal is now a difference. |
+| `SuspendsAndResumesAPortal` expects no BindComplete before 0A000 | Kept. It is still an exact comparison; see [the fix](bugs/stale-statement-after-bind-complete.md). |
+| `test_gateway_supervisor.py`, `test_archive_losses.py`, `test_zones.py`, `test_archive.py`, `test_crashing_request.py`, `test_subscriptions.py`, `test_released_data.py`, `test_partial_commits.py`, `forced_promotion.py`, `site_test.cpp`, and the other fixtures | Only imports, moved helpers, new parameters and new tests. |
+| `mutation_checks.json`, `fault_injector.h` | No check was removed. The simulator's operator confirms in fewer cases. |
+
+## Limits that the manual gained after 38efb546
+
+These give up something that 38efb546 promised or accepted. That was judged by its manual, without running it. Each has an expected failure.
+
+| limit | test |
+|---|---|
+| Old snapshots of both members go unnoticed while the only arbiter that ran later is absent | `test_members_on_old_disks_wait_for_the_only_arbiter_that_ran_after_the_snapshots` |
+| Members that have outlived the other voters need `confirm-recovery`, even when all are back | `test_members_on_current_disks_resume_after_they_have_outlived_the_other_voters` |
+| On an exhausted disk, `PREPARE TRANSACTION` and some commits fail | `test_open_transaction_ends_on_an_exhausted_disk` |
+| A small `PREPARE TRANSACTION` counts as large | `test_small_transaction_is_prepared_while_others_commit` |
+| A distributed session's state ends at 48 MiB, not 64 | `test_statements_of_57_mib_follow_their_connection` |
+| A pair with changed default settings cannot join a database | `test_pairs_with_equal_default_settings_can_join` |
+| Five kinds of distributed statement get 0A000. They could give wrong answers before | `tests/distributed/test_former_statements.py` |
+
+The bounds on notices and on expanded expressions replace stalls and crashes, and weaken no promise.

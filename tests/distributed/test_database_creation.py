@@ -1,5 +1,6 @@
 """Only a pair that is as it was created joins a database."""
 
+import pytest
 from recovery_tools import run_command
 
 # The statement, the reason for the refusal, and the statement that ends it, if any.
@@ -30,3 +31,12 @@ def test_pair_with_state_of_its_own_cannot_join(create_cluster):
     connection = cluster.open_connection(2)
     connection.execute("ALTER ROLE ALL SET search_path = ''")
     run_command(cluster, *add_pair, "--pair=pair3", expected_error="default settings")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a joining pair may have no changed definition")
+def test_pairs_with_equal_default_settings_can_join(create_cluster):
+    cluster = create_cluster(pairs=2, spares=0, buffer_pool="64MB")
+    for pair_index in range(2):
+        cluster.open_connection(pair_index).execute("ALTER ROLE ALL SET lock_timeout = '10s'")
+    password_option = f"--password-file={cluster.directory / 'secrets/password'}"
+    run_command(cluster, "database", "create", "rail", password_option, "--pairs", "pair1", "pair2")

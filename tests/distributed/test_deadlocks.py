@@ -46,6 +46,32 @@ def test_cycle_through_concurrent_ddl_is_broken(database, statement):
         migration.result(timeout=20)
 
 
+@pytest.mark.parametrize(
+    "statement",
+    ["CREATE INDEX CONCURRENTLY ON seats (seat)", "DROP INDEX CONCURRENTLY owner_index"],
+)
+def test_writer_for_which_concurrent_ddl_waits_is_not_stuck_on_another_pair(database, statement):
+    with database.open_connection() as connection, database.open_connection() as buyer:
+        connection.execute("CREATE UNIQUE INDEX owner_index ON seats (service_id, owner)")
+        buyer.execute("BEGIN")
+        sell_seat(buyer, database.keys[1], "Ada")
+        migration = start_call(connection.execute, statement)
+        wait_until(lambda: database.query_pair(1, WAITER_COUNT))
+        time.sleep(0.5)  # Its first attempts are ordinary waits.
+        error = start_call(sell_seat, buyer, database.keys[0], "Ada").exception(timeout=20)
+        assert error is None or isinstance(error, errors.DeadlockDetected)
+        buyer.execute("COMMIT")
+        migration.result(timeout=20)
+
+
+@pytest.mark.xfail(raises=errors.LockNotAvailable, reason="the block keeps its SHARE locks")
+def test_concurrent_build_in_a_block_admits_writers(database):
+    with database.open_connection() as connection, database.open_connection() as buyer:
+        connection.execute("BEGIN; CREATE INDEX CONCURRENTLY ON seats (seat)")
+        buyer.execute("SET lock_timeout = '1s'")
+        sell_seat(buyer, database.keys[0], "Ada")
+
+
 def test_concurrent_build_that_waits_on_one_pair_blocks_no_other(database):
     connection, buyer, other_buyer = (database.open_connection() for _ in range(3))
     with connection, buyer, other_buyer:

@@ -44,3 +44,26 @@ def test_gateway_counts_the_statements_of_its_connections(create_database):
             prepare_statements(connection, 3 * index, 3, 1_000_000)
     assert "buffers exceed memory_limit" in read_gateway_log(database.cluster)
     assert query_value(connections[-1], "SELECT 1") == 1
+
+
+@pytest.mark.xfail(raises=errors.ProgramLimitExceeded, reason="a request carries the whole state")
+def test_statements_of_57_mib_follow_their_connection(database):
+    with database.open_connection() as connection:
+        prepare_statements(connection, 0, 4, 15_000_000)
+        assert query_value(connection, "SELECT count(*) FROM seats") > 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="set_config does not check the size of the state")
+def test_connection_outlasts_large_settings_from_set_config(create_database):
+    database = create_database(2, spares=0)
+    statement = """SELECT count(set_config('app.v' || n, repeat(%s, 60000), false))
+        FROM generate_series(1, 600) n"""
+    with database.open_connection() as connection:
+        with suppress(psycopg.OperationalError):
+            connection.execute(statement, ["x"])
+            # The transaction keeps the settings of its start beside the new ones.
+            connection.execute("BEGIN")
+            connection.execute(statement, ["y"])
+            for key in 2 * database.keys:
+                connection.execute(f"SELECT FROM seats WHERE service_id = {key}")
+        assert not connection.closed

@@ -115,7 +115,16 @@ def test_build_ends_beside_transactions_that_each_take_it_seconds(cluster, conne
     check_build_has_ended(connection, builder, build)
 
 
+@pytest.mark.long_running
+@pytest.mark.xfail(raises=AssertionError, reason="the throttle admits 1.5 times the table's rows")
 def test_first_scan_keeps_up_with_a_writer_that_is_faster(cluster, connection):
+    builder, build = start_slow_build(cluster, connection, slow_row_count=ROW_COUNT)
+    for batch_index in range(500):
+        insert_slow_rows(connection, batch_index, row_count=50)
+    check_build_has_ended(connection, builder, build)
+
+
+def test_first_scan_throttles_a_writer_of_small_transactions(cluster, connection):
     """Without a throttle, the writer would quadruple the slow rows during the scan."""
     builder, build = start_slow_build(cluster, connection, slow_row_count=3000)
     for batch_index in range(1800):

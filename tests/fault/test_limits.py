@@ -301,6 +301,19 @@ def test_printing_of_a_large_array_in_the_session_zone_yields(stable_cluster, ex
     assert "04:00:00+04" in future.result()
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a result row is printed without a yield")
+def test_printing_of_a_large_array_in_a_result_row_yields(stable_cluster):
+    cluster = stable_cluster(workers=1)
+    connection, other_connection = cluster.open_connection(), cluster.open_connection()
+    connection.execute("SET TIME ZONE 'Asia/Dubai'")
+    query = "SELECT array_fill(timestamptz '2030-01-01 00:00+00', ARRAY[2000000])"
+    start_time = time.monotonic()
+    future = start_call(connection.execute, query)
+    stall_s = measure_longest_stall(other_connection, future)
+    future.result()
+    assert stall_s < (time.monotonic() - start_time) / 10
+
+
 EMPTY_GROUPS = "(?:(?:(?:" + "(?:)" * 100 + "){255}){255}){255}"
 STAR_ERROR = (OUT_OF_MEMORY, "stars and whole rows")
 SCANNER_ERROR = ("54001", "adjacent operators or comments")

@@ -47,3 +47,19 @@ def test_decisions_succeed_above_the_limit(cluster):
     with cluster.open_connection() as connection:
         connection.execute("COMMIT PREPARED '0'")
         connection.execute("ROLLBACK PREPARED '1'")
+
+
+@pytest.mark.xfail(raises=psycopg.errors.OutOfMemory, reason="PREPARE cannot use the last eighth")
+def test_small_transaction_is_prepared_while_others_commit(cluster):
+    """Open transactions, which end by themselves, replace the prepared ones."""
+    connection = cluster.open_connection()
+    global_ids = query_column(connection, "SELECT gid FROM pg_prepared_xacts")
+    for global_id in global_ids:
+        connection.execute(f"ROLLBACK PREPARED '{global_id}'")
+    holders = [cluster.open_connection() for _ in range(len(global_ids) + 10)]
+    for index, holder in enumerate(holders):
+        holder.execute(
+            f"BEGIN; UPDATE seats SET note = '' WHERE id BETWEEN {index}00 AND {index}99"
+        )
+    connection.execute("INSERT INTO seats VALUES (-1)")
+    connection.execute("BEGIN; INSERT INTO seats VALUES (-2); PREPARE TRANSACTION 'small'")

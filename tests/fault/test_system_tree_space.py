@@ -187,3 +187,23 @@ def test_nodes_start_without_a_free_block(cluster):
     connection = cluster.open_connection()
     assert query_value(connection, "SELECT count(*) FROM sales") == 1
     connection.execute("DROP TABLE sales")
+
+
+@pytest.mark.xfail(raises=psycopg.errors.DiskFull, reason="these store an entry at their end")
+@pytest.mark.parametrize(
+    "statement, ending",
+    [
+        ("NOTIFY seats", "COMMIT"),
+        ("SELECT nextval('numbers')", "COMMIT"),
+        ("INSERT INTO sales VALUES (1)", "PREPARE TRANSACTION 'sale'"),
+    ],
+    ids=["notify", "nextval", "prepare"],
+)
+def test_open_transaction_ends_on_an_exhausted_disk(cluster, statement, ending):
+    cluster.open_connection().execute("CREATE SEQUENCE numbers")
+    connection = cluster.open_connection()
+    connection.execute(f"BEGIN; {statement}")
+    for node in cluster.fetch_pair().nodes:
+        occupy_disk(node, 4 << 20)
+    wait_until(lambda: not try_statement(cluster.open_connection(), "SELECT pg_current_xact_id()"))
+    connection.execute(ending)

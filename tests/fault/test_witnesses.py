@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
@@ -257,6 +258,22 @@ def test_members_on_old_disks_do_not_serve_if_no_third_voter_was_running(cluster
         assert status["needs_operator"], status["activity"]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="no other disk shows that theirs are current")
+def test_members_on_current_disks_resume_after_they_have_outlived_the_other_voters(cluster):
+    *members, spare = find_nodes(cluster)
+    power_off(cluster, [spare, *cluster.list_arbiters()])
+    commit_sale(cluster, 1)
+    time.sleep(2)
+    commit_sale(cluster, 2)
+    cluster.kill_gateway()
+    power_off(cluster, members)
+    cluster.stop_processes()
+
+    with start_without_waiting(cluster):
+        status = wait_for_activity(members[0], "no other voter ran", "serving", "mirroring")
+        assert not status["needs_operator"], status["activity"]
+
+
 def test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_later(cluster):
     cluster.restart_with_node_options(progress_interval="60m")
     *members, spare = find_nodes(cluster)
@@ -331,6 +348,31 @@ def test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_at_the_sn
             members[0], "serving", "mirroring", "cannot recover", "old disks"
         )
         assert status["needs_operator"], status["activity"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="four of five voters suffice for a recovery")
+def test_members_on_old_disks_wait_for_the_only_arbiter_that_ran_after_the_snapshots(cluster):
+    cluster.restart_with_node_options(progress_interval="60m")
+    *members, spare = find_nodes(cluster)
+    last_arbiter, *other_arbiters = cluster.list_arbiters()
+    other_voters = [spare, *other_arbiters]
+    commit_sale(cluster, 1)
+    time.sleep(2)
+    for node in members + other_voters:
+        node.send_signal(signal.SIGSTOP)
+    take_disk_snapshots(members)
+    power_off(cluster, other_voters)
+    generation = read_generation(members[0])
+    wait_until(lambda: read_generation(last_arbiter) > generation)
+    commit_sale(cluster, 2)
+    cluster.kill_gateway()
+    power_off(cluster, [*members, last_arbiter])
+    restore_snapshots(cluster)
+
+    with run_nodes(cluster, members + other_voters):
+        with suppress(TimeoutError):
+            wait_for_activity(members[0], "serving", "mirroring")
+            raise AssertionError("the pair has resumed without its last commit")
 
 
 def test_late_spare_keeps_the_last_copy_after_a_wrong_confirmation(cluster):

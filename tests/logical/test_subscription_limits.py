@@ -126,6 +126,27 @@ def test_bulk_update_beside_routines_fits_the_memory(small_link, timing_and_even
     check_applied(small_link, "state = 1")
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="each row is a statement, which keeps memory")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE items DROP CONSTRAINT items_pkey; CREATE INDEX ON items (id)",
+        """CREATE FUNCTION is_valid(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
+           ALTER TABLE items ADD CHECK (is_valid(state))""",
+    ],
+    ids=["no_key", "volatile_routine"],
+)
+def test_bulk_update_that_is_applied_by_row_fits_the_memory(small_link, statement):
+    small_link.execute_on_both(
+        """CREATE TABLE items (id int PRIMARY KEY, state int);
+           INSERT INTO items SELECT generate_series(1, 60000), 0"""
+    )
+    small_link.subscriber.execute(statement)
+    small_link.subscribe_to_all("WITH (copy_data = false)")
+    small_link.publisher.execute("UPDATE items SET state = 1")
+    check_applied(small_link, "state = 1")
+
+
 @pytest.mark.parametrize(
     "timing, attributes, expected_offset",
     [("BEFORE", "", 1), ("BEFORE", "STABLE", 1), ("AFTER", "", 0)],

@@ -58,6 +58,22 @@ def test_interrupted_creation_leaves_no_slot(cluster, link, function):
     wait_until(lambda: query_column(link.publisher, LIST_SLOTS) == [])
 
 
+@pytest.mark.xfail(raises=TimeoutError, reason="only the session's state names the slot")
+def test_creation_that_a_stop_of_every_node_interrupts_leaves_no_slot(cluster, link):
+    cluster.kill_node("standby")
+    creation = start_call(link.subscriber.execute, link.statement)
+    wait_until(lambda: query_column(link.publisher, f"{LIST_SLOTS} AND NOT active"))
+    cluster.kill_node("primary")
+    cluster.start_processes()
+    assert creation.exception(timeout=60)
+    connection = cluster.open_connection()
+    wait_until(
+        lambda: query_column(link.publisher, LIST_SLOTS)
+        == query_column(connection, LIST_SUBSCRIPTIONS),
+        timeout_s=5,
+    )
+
+
 def test_failed_statements_keep_the_slot_of_another_subscriber(link, postgres_uri):
     link.publisher.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
     assert get_sqlstate(link.subscriber.execute, link.statement) == "08006"

@@ -186,3 +186,25 @@ def test_write_reads_its_snapshot_through_an_index_that_has_been_dropped(session
     )
     app.execute("INSERT INTO bookings (seat) SELECT price FROM fares WHERE code = 7; COMMIT")
     assert admin.execute("SELECT seat FROM rail.bookings").fetchall() == [(7,)]
+
+
+@pytest.mark.xfail(
+    raises=psycopg.errors.SerializationFailure, reason="these changes are not listed as harmless"
+)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE OR REPLACE VIEW rail.free_seats AS SELECT 7 AS seat, 0 AS fare",
+        "ALTER TABLE rail.trips RENAME TO journeys",
+        "ALTER TABLE rail.trips ALTER origin TYPE int USING length(origin)",
+    ],
+    ids=["replaced_view", "renamed_table", "rewritten_table"],
+)
+def test_write_continues_after_ddl_on_a_view_or_a_referenced_table(sessions, statement):
+    admin, app = sessions
+    admin.execute(
+        "CREATE VIEW rail.free_seats AS SELECT 7 AS seat; GRANT SELECT ON rail.free_seats TO app"
+    )
+    app.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    admin.execute(statement)
+    assert app.execute("INSERT INTO bookings SELECT seat, 1 FROM free_seats").rowcount == 1

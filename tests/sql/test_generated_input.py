@@ -150,6 +150,24 @@ def test_lookup_by_a_zone_does_not_depend_on_the_writer(server_uris):
         assert "by_name" in str(plan)
 
 
+def test_upsert_by_an_abbreviation_from_another_zone_matches_postgres(servers_18):
+    insert = "INSERT INTO arrivals VALUES ('2030-01-01 12:00Z')"
+    upsert = f"{insert} ON CONFLICT ((instant AT TIME ZONE 'CST')) DO NOTHING RETURNING true"
+    for statement in (
+        "SET TimeZone = 'UTC'",
+        "CREATE TABLE arrivals (instant timestamptz)",
+        "CREATE UNIQUE INDEX ON arrivals ((instant AT TIME ZONE 'CST'))",
+        insert,
+        "SET TimeZone = 'Asia/Shanghai'",
+        upsert,
+        upsert,
+        "SELECT count(*) FROM arrivals",
+        "DROP TABLE arrivals",
+    ):
+        servers_18.compare_statement(statement)
+    assert not servers_18.differences, "\n".join(servers_18.differences)
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_accepted_punctuation_matches_postgres(servers, seed):
     generator = random.Random(seed)

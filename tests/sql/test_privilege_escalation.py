@@ -147,3 +147,17 @@ def test_role_change_does_not_wait_for_a_password_change(cluster, administrator,
         app.execute("COMMIT")
     assert query_column(administrator, read_verifier) != old_verifiers
     cluster.open_connection(user="app", password="changed").close()
+
+
+def test_password_change_keeps_the_role_changes_that_overtook_it(cluster, administrator):
+    administrator.execute("GRANT SELECT ON seats TO app; GRANT staff TO app")
+    with log_in(cluster, "app") as app:
+        app.execute("BEGIN; ALTER ROLE app PASSWORD 'changed'")
+        administrator.execute(
+            """SET lock_timeout = '5s';
+            ALTER ROLE app NOLOGIN; REVOKE SELECT ON seats FROM app; REVOKE staff FROM app"""
+        )
+        app.execute("COMMIT")
+    query = """SELECT rolcanlogin, has_table_privilege('app', 'seats', 'SELECT'),
+        pg_has_role('app', 'staff', 'MEMBER') FROM pg_roles WHERE rolname = 'app'"""
+    assert administrator.execute(query).fetchall() == [(False, False, False)]
