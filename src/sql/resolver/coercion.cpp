@@ -251,6 +251,7 @@ ResolvedCall select_operator(const ResolverState& state, std::string_view name, 
 
 ResolvedPtr make_operator_call(ResolverState& state, std::string_view name, ResolvedPtr left,
                                ResolvedPtr right, ast::Location location) {
+  reject_domain_operator(state, name, {left, right}, location);
   const ResolvedCall call = select_operator(state, name, left->type.id, right->type.id, location);
   return make_call(state, call, resolved::CallSyntax::kOperator,
                    {std::move(left), std::move(right)}, location);

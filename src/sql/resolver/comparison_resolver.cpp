@@ -244,7 +244,11 @@ ResolvedPtr resolve_operator(NameScope& scope, const ast::OperatorCall& node,
   ResolvedPtr right = resolve_expression(scope, *node.right);
   if (ResolvedPtr call = try_call_declared_operator(state, node, {left, right}, location))
     return call;
-  return make_operator_call(state, node.name, std::move(left), std::move(right), location);
+  // Unlike make_operator_call(), this ignores an operator on a domain outside `node.schema`.
+  const ResolvedCall call =
+      select_operator(state, node.name, left->type.id, right->type.id, location);
+  return make_call(state, call, resolved::CallSyntax::kOperator,
+                   {std::move(left), std::move(right)}, location);
 }
 
 ResolvedPtr resolve_value_test(NameScope& scope, const ast::ValueTest& node,

@@ -16,6 +16,7 @@
 #include "sql/resolver/literals.h"
 #include "sql/resolver/record_types.h"
 #include "sql/resolver/released_text_rules.h"
+#include "sql/resolver/routine_resolver.h"
 #include "sql/resolver/variable_resolver.h"
 #include "sql/types/type_info.h"
 
@@ -244,6 +245,7 @@ class NodeResolver {
   ResolvedPtr resolve_null_if(const ast::ConditionalFunction& node) {
     const ResolvedList arguments = resolve_expressions(scope_, node.arguments);
     ResolvedPtr value = arguments[0];
+    reject_domain_operator(state_, "=", arguments, location_);
     const ResolvedCall equality =
         select_operator(state_, "=", value->type.id, arguments[1]->type.id, location_);
     const TypeId compared_type = equality.argument_types[0];

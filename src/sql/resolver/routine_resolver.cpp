@@ -203,6 +203,13 @@ ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, Resolve
   return make_resolved(node, type, std::move(arguments), location);
 }
 
+bool is_domain_operator(const RoutinePtr& routine) {
+  return routine->kind == RoutineKind::kOperator &&
+         std::ranges::any_of(routine->parameters, [](const RoutineParameter& parameter) {
+           return parameter.domain_id != kNoObject;
+         });
+}
+
 }  // namespace
 
 bool is_declared_aggregate(const ResolvedExpression& call, CatalogReader& catalog) {
@@ -227,6 +234,8 @@ RoutinePtr find_declared_operator(const ResolverState& state, const ast::Relatio
     if (!exception.get_error().sqlstate.code.starts_with("42")) throw;
   }
   if (builtin && name.schema.empty()) {
+    // Without an exact match, an operator on a domain loses to a built-in one.
+    std::erase_if(operators, is_domain_operator);
     const std::vector<std::string> schemas = state.context.catalog.list_searched_schemas();
     // Of two operators with the same operand types, that of the earlier schema hides the other.
     std::erase_if(operators, [&](const RoutinePtr& routine) {
@@ -253,11 +262,40 @@ RoutinePtr find_declared_operator(const ResolverState& state, const ast::Relatio
   return index < operators.size() ? operators[index] : nullptr;
 }
 
+RoutinePtr find_domain_operator(const ResolverState& state, const ast::RelationName& name,
+                                const ResolvedList& operands) {
+  const auto has_domain = [](const ResolvedPtr& operand) {
+    return operand->type.domain_id != kNoObject;
+  };
+  if (state.is_released_text() || std::ranges::none_of(operands, has_domain)) return nullptr;
+  std::vector<TypeId> types;
+  for (const ResolvedPtr& operand : operands)
+    types.push_back(get_declared_type(operand->type.id, operand->type.domain_id));
+  // An untyped operand gets the type of the other one.
+  std::ranges::replace(types, TypeId::kUnknown,
+                       TypeId{types.front() == TypeId::kUnknown ? types.back() : types.front()});
+  for (const RoutinePtr& routine : find_routines(name.schema, name.name, state.context.catalog)) {
+    if (is_domain_operator(routine) &&
+        std::ranges::equal(routine->parameters, types, {}, &RoutineParameter::get_declared_type))
+      return routine;
+  }
+  return nullptr;
+}
+
+void reject_domain_operator(const ResolverState& state, std::string_view name,
+                            const ResolvedList& operands, ast::Location location) {
+  if (!find_domain_operator(state, {.name = std::string(name)}, operands)) return;
+  throw_error_at(
+      location, sqlstate::kFeatureNotSupported,
+      fmt::format("the user-defined operator {} is not supported in this construct", name));
+}
+
 ResolvedPtr try_call_declared_operator(ResolverState& state, const ast::OperatorCall& node,
                                        const ResolvedList& operands, ast::Location location) {
   state.context.catalog.check_schema_usage(node.schema);
-  const RoutinePtr routine =
-      find_declared_operator(state, {node.schema, node.name}, get_types(operands));
+  RoutinePtr routine = find_domain_operator(state, {node.schema, node.name}, operands);
+  if (!routine)
+    routine = find_declared_operator(state, {node.schema, node.name}, get_types(operands));
   if (!routine) return nullptr;
   return make_routine_call(
       state, select_candidate(state, {routine}, {.name = node.name}, operands, location).value(),

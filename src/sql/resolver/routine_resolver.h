@@ -16,6 +16,13 @@ bool is_declared_aggregate(const ResolvedExpression& call, CatalogReader& catalo
 // one, or null.
 RoutinePtr find_declared_operator(const ResolverState& state, const ast::RelationName& name,
                                   std::span<const TypeId> types);
+// Returns the operator that is declared on a domain and has exactly the types of `operands`, or
+// null. It precedes the result of find_declared_operator().
+RoutinePtr find_domain_operator(const ResolverState& state, const ast::RelationName& name,
+                                const ResolvedList& operands);
+// Throws 0A000 if find_domain_operator() has a result, for a construct that cannot call it.
+void reject_domain_operator(const ResolverState& state, std::string_view name,
+                            const ResolvedList& operands, ast::Location location);
 // Returns null if there is no such operator.
 ResolvedPtr try_call_declared_operator(ResolverState& state, const ast::OperatorCall& node,
                                        const ResolvedList& operands, ast::Location location);

@@ -113,6 +113,20 @@ void generate_pg_proc(VirtualScan& scan) {
   }
 }
 
+// An aggregate stores only the base type of its state. PostgreSQL requires the result type of the
+// transition function, but CREATE AGGREGATE refuses a domain with constraints.
+TypeId get_declared_state_type(const RoutineDefinition& aggregate, CatalogReader& catalog) {
+  const RoutinePtr transition = catalog.find_stored_routine(aggregate.function_id);
+  if (!transition || transition->result_domain_id == kNoObject) return aggregate.state_type;
+  for (ObjectId domain_id = transition->result_domain_id; domain_id != kNoObject;) {
+    const TablePtr domain = catalog.find_table(domain_id);
+    if (!domain || !domain->checks.empty() || domain->columns[0].is_not_null)
+      return aggregate.state_type;
+    domain_id = domain->columns[0].domain_id;
+  }
+  return transition->get_declared_result_type();
+}
+
 void generate_pg_aggregate(VirtualScan& scan) {
   for (const RoutinePtr& routine : scan.catalog.list_stored_routines()) {
     if (routine->kind != RoutineKind::kAggregate) continue;
@@ -123,7 +137,7 @@ void generate_pg_aggregate(VirtualScan& scan) {
          {"aggfinalfn", routine->final_function_id},
          {"aggfinalmodify", "r"},
          {"aggmfinalmodify", "r"},
-         {"aggtranstype", routine->state_type},
+         {"aggtranstype", get_declared_state_type(*routine, scan.catalog)},
          {"agginitval",
           routine->initial_state ? Value::from_string(*routine->initial_state) : Value()}});
   }
@@ -132,7 +146,9 @@ void generate_pg_aggregate(VirtualScan& scan) {
 void generate_pg_operator(VirtualScan& scan) {
   for (const RoutinePtr& routine : scan.catalog.list_stored_routines()) {
     if (routine->kind != RoutineKind::kOperator) continue;
-    const std::vector<TypeId> types = routine->list_input_types();
+    std::vector<TypeId> types;
+    for (const RoutineParameter& parameter : routine->parameters)
+      types.push_back(parameter.get_declared_type());
     scan.emit_row({{"oid", routine->id},
                    {"oprname", routine->name},
                    {"oprnamespace", scan.get_schema_id(routine->schema)},

@@ -15,6 +15,13 @@ BEGIN ATOMIC
 END;
 CREATE AGGREGATE sum_squares(int) (SFUNC = add_square, STYPE = int, INITCOND = 0);
 CREATE OPERATOR @ (RIGHTARG = amount, FUNCTION = get_cents);
+CREATE DOMAIN email AS text;
+CREATE DOMAIN price AS numeric(6, 2);
+CREATE FUNCTION equals_email(a email, b email) RETURNS bool IMMUTABLE RETURN lower(a) = lower(b);
+CREATE FUNCTION add_price(total price, value numeric) RETURNS price RETURN total + value;
+CREATE OPERATOR = (LEFTARG = email, RIGHTARG = email, FUNCTION = equals_email);
+CREATE AGGREGATE sum_prices(numeric) (SFUNC = add_price, STYPE = price, INITCOND = '0.00');
+CREATE VIEW addresses AS SELECT 'A'::email = 'a'::email AS is_equal, 'A'::email = 'a'::text AS is_same;
 CREATE CAST (amount AS int) WITH FUNCTION get_cents AS ASSIGNMENT;
 
 CREATE VIEW converted AS SELECT @ '(3,EUR)'::amount AS size, '(4,EUR)'::amount::int AS cents;

@@ -1,0 +1,14 @@
+# An operator on a domain was chosen by its base types
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With `=` declared on a domain over `text`, comparisons used the built-in operator. On a domain over `varchar`, the declared one also took the comparisons of plain `varchar` values.
+A dump named the base types in `CREATE OPERATOR` and as an aggregate's `STYPE`, so PostgreSQL could not load it.
+
+**Cause.** The resolution of operators, `pg_operator` and `pg_aggregate` saw only base types.
+
+**Fix.** An operator with exactly the operands' domains comes first. Without an exact match, it loses to any built-in operator. `pg_aggregate` takes the domain from the result of the transition function.
+
+**Cost.** A construct that calls no declared operator, such as `NULLIF`, a simple `CASE` or `JOIN ... USING`, now gives 0A000 for such operands, as for those of any other declared operator. Stored views and constraints keep the operator that they had chosen.
+
+**Tests.** `domain_operators.18.sql`, and `user_operators.sql` in the dump tests.
