@@ -13,4 +13,6 @@ never takes another subscriber's slot for its own. Waiting for a standby before 
 
 **What remains.** No commit spans both systems. If the publisher fails after the check, a warning names the slot. If every node stops between the two changes, the slot stays without one.
 
-**Tests.** `tests/logical/test_subscription_slots.py`.
+A fix needs a durable record of the slot, and a task that drops it after a restart. That was not built: by then an operator may have given the slot to another subscriber, and a restored backup would drop it again.
+
+**Tests.** `tests/logical/test_subscription_slots.py`, with the expected failure `test_drop_continues_after_a_stop_of_every_node`.

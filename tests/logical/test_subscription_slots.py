@@ -1,11 +1,13 @@
 """CREATE and DROP SUBSCRIPTION change the publisher's slot only if they commit."""
 
+from contextlib import contextmanager, suppress
+
 import psycopg
 import pytest
 from change_stream import ChangeStream, get_sqlstate
 from history import REFUSAL_SQLSTATE
 from holdfast_tools.cluster import wait_until
-from node_tools import kill_and_restart
+from node_tools import kill_and_restart, kill_nodes
 from postgres_tools import query_column, query_value, start_call
 from replicated_workload import wait_until_copied
 from subscription_link import CREATE_SALES, Link
@@ -104,7 +106,9 @@ def test_refused_drop_keeps_the_slot(cluster, link, is_prepared):
     assert notices == ['dropped replication slot "feed" on publisher']
 
 
-def test_drop_continues_after_a_takeover(cluster, link, postgres_uri):
+@contextmanager
+def pause_drop_after_commit(cluster, link, postgres_uri):
+    """Yield the call of DROP SUBSCRIPTION, which has committed and has not dropped the slot."""
     link.subscriber.execute(f"{link.statement} WITH (enabled = false)")
     observer = cluster.open_connection()
     blocked_count = "SELECT count(*) FROM pg_locks WHERE NOT granted"
@@ -121,8 +125,28 @@ def test_drop_continues_after_a_takeover(cluster, link, postgres_uri):
         drop = start_call(link.subscriber.execute, "DROP SUBSCRIPTION feed")
         wait_until(lambda: query_value(link.publisher, blocked_count))
         assert query_column(observer, LIST_SUBSCRIPTIONS) == []
+        yield drop
+
+
+def test_drop_continues_after_a_takeover(cluster, link, postgres_uri):
+    with pause_drop_after_commit(cluster, link, postgres_uri) as drop:
         kill_and_restart(cluster, "primary")
     drop.result()
+    assert query_column(link.publisher, LIST_SLOTS) == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only the session knows that the slot must be dropped",
+)
+def test_drop_continues_after_a_stop_of_every_node(cluster, link, postgres_uri):
+    with pause_drop_after_commit(cluster, link, postgres_uri):
+        kill_nodes(cluster, cluster.fetch_pair().nodes)
+    cluster.start_processes()
+    cluster.wait_until_in_sync()
+    with suppress(TimeoutError):
+        wait_until(lambda: query_column(link.publisher, LIST_SLOTS) == [], timeout_s=3)
     assert query_column(link.publisher, LIST_SLOTS) == []
 
 
