@@ -16,6 +16,17 @@ ZONE_COLUMN = """SET TIME ZONE 'Asia/Shanghai';
 DOCUMENTS = """CREATE TABLE documents (words tsvector) PARTITION BY RANGE (words);
     CREATE TABLE low PARTITION OF documents FOR VALUES FROM (MINVALUE) TO ('b');
     CREATE TABLE high PARTITION OF documents DEFAULT; INSERT INTO documents VALUES ('aa')"""
+CASCADES = """CREATE TABLE trains (id int PRIMARY KEY);
+    CREATE TABLE cars (id int PRIMARY KEY, previous int REFERENCES cars ON UPDATE SET NULL,
+        train int REFERENCES trains);
+    CREATE FUNCTION add_train() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO trains VALUES (9) ON CONFLICT DO NOTHING; RETURN NULL; END';
+    CREATE TRIGGER "Earlier" AFTER UPDATE ON cars FOR EACH ROW WHEN (NEW.previous IS NULL)
+        EXECUTE FUNCTION add_train();
+    INSERT INTO cars VALUES (1, 1)"""
+COLLATIONS = """CREATE TABLE stations (name text, code text COLLATE "C");
+    INSERT INTO stations VALUES ('é', 'é');
+    CREATE TABLE labels AS SELECT CASE WHEN true THEN name ELSE code END AS label FROM stations"""
 
 CASES = {
     "domain_in_a_created_column": (COLUMN, "INSERT INTO fares VALUES ('{1.234}')", "TABLE fares"),
@@ -25,14 +36,18 @@ CASES = {
         "INSERT INTO runs VALUES ('2027-01-05 23:00', 'CST')",
     ),
     "range_partitions_of_documents": (DOCUMENTS, "TABLE high"),
+    "reference_of_a_row_that_a_cascade_updates": (CASCADES, "UPDATE cars SET id = 2, train = 9"),
+    "collation_of_a_constant_case": (COLLATIONS, "SELECT upper(label) FROM labels"),
+    "unread_json_surrogate": (r"""SELECT '"\ud800"'::json ->> 0""",),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
     "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),
 }
+EXPECTED_SQLSTATES = {"unread_json_surrogate": "22P02"}
 
 
 @pytest.mark.parametrize("name", CASES)
 def test_result_matches_postgres(servers_18, name):
     for statement in CASES[name]:
-        if servers_18.compare_statement(statement).sqlstate:
-            pytest.fail(f"PostgreSQL has refused {statement}")
+        if servers_18.compare_statement(statement).sqlstate != EXPECTED_SQLSTATES.get(name, ""):
+            pytest.fail(f"PostgreSQL has an unexpected SQLSTATE for {statement}")
     assert not servers_18.differences, "\n".join(servers_18.differences)

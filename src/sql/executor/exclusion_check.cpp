@@ -83,6 +83,17 @@ bool ExclusionSearch::has_possible_conflict() {
   return find_conflicting_key([](const std::string&) { return true; }).has_value();
 }
 
+bool ExclusionSearch::has_visible_conflict() {
+  const auto is_visible = [&](const std::string& key) {
+    SnapshotReader& reader = access_.get_reader();
+    const bool is_own_write = reader.has_written_key(index_.tree_id, key, WriteId{});
+    return reader
+        .read_entry(index_.tree_id, key, is_own_write ? ReadMode::kCurrent : ReadMode::kLatest)
+        .has_value();
+  };
+  return find_conflicting_key(is_visible).has_value();
+}
+
 std::optional<std::string> ExclusionSearch::find_conflicting_key(KeyTest is_accepted) {
   if (std::ranges::any_of(values_, &Value::is_null)) return std::nullopt;
   std::optional<PositionInterval> positions;

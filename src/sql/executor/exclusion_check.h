@@ -36,6 +36,8 @@ class ExclusionSearch {
   std::optional<std::string> find_conflict(ConflictUse use);
   // Returns whether find_conflict() could find an entry or wait. Waits for no writer.
   bool has_possible_conflict();
+  // Like that, but ignores erased entries and those that other transactions have not committed.
+  bool has_visible_conflict();
 
  private:
   using KeyTest = absl::FunctionRef<bool(const std::string& key)>;

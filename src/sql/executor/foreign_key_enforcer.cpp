@@ -32,6 +32,9 @@ namespace {
 // referenced row is checked from the other side. That of a routine sees only the earlier rows.
 constexpr std::size_t kMaxQueuedCheckCount = 1024;
 
+// Beyond this many rows that actions have updated, any row is assumed to be one of them.
+constexpr std::size_t kMaxActionUpdateCount = 1024;
+
 // Some of the keys that a validation has looked up, in bounded memory.
 class FoundKeySet {
  public:
@@ -279,7 +282,8 @@ ForeignKeyEnforcer::~ForeignKeyEnforcer() = default;
 void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::span<const Value> old_row,
                                       std::string_view new_key, std::span<const Value> new_row,
                                       bool checks_all_references) {
-  if (runtime_.get_context().session.get_replication_role() != ReplicationRole::kOrigin) return;
+  if (runtime_.get_context().session.get_replication_role() != ReplicationRole::kOrigin)
+    return queue_row_conflicts(pending_checks_);
   const std::size_t previous_action_count = pending_actions_.get_row_count();
   if (!old_row.empty()) {
     for (const BoundForeignKey& foreign_key : plan.referencing_foreign_keys) {
@@ -290,21 +294,19 @@ void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::span<const Val
       record_removed_key(foreign_key, old_row, new_row);
     }
   }
-  // Only a trigger can observe the turn, and a cascade may still change the row.
-  const bool is_checked_in_turn =
-      plan.has_triggers && !triggers_.is_in_action() &&
-      std::ranges::all_of(plan.referencing_foreign_keys, [](const BoundForeignKey& key) {
-        return key.definition->on_update == ReferentialAction::kNoAction ||
-               key.definition->on_update == ReferentialAction::kRestrict;
-      });
+  // Only a trigger can observe the turn.
+  RowBuffer& queue = plan.has_triggers ? pending_actions_ : pending_checks_;
+  if (plan.has_triggers && triggers_.is_in_action() && !new_row.empty() &&
+      action_updates_.size() < kMaxActionUpdateCount)
+    action_updates_[{plan.table->id, std::string(new_key)}] = previous_action_count;
   for (const BoundForeignKey& foreign_key : plan.foreign_keys) {
     if (new_row.empty()) break;
     if (old_row.empty() || checks_all_references ||
         !are_columns_equal(*plan.table, foreign_key.definition->columns, old_row, new_row)) {
-      record_reference(foreign_key, new_key, new_row,
-                       old_row.empty() || is_checked_in_turn ? pending_actions_ : pending_checks_);
+      record_reference(foreign_key, new_key, new_row, old_row.empty() ? pending_actions_ : queue);
     }
   }
+  queue_row_conflicts(queue);
   triggers_.record_actions(previous_action_count, pending_actions_.get_row_count());
 }
 
@@ -379,9 +381,38 @@ void ForeignKeyEnforcer::record_possible_conflict(const TableDefinition& table,
                               index.tree_id, std::string(entry_key)};
   if (postpones_failed_checks_ || is_constraint_deferred(index, runtime_.get_access())) {
     store_deferred_check(check, runtime_.get_access());
+  } else if (!table.triggers.empty() &&
+             ExclusionSearch(index, entry_key, runtime_.get_access(), EntryState::kStored)
+                 .has_visible_conflict()) {
+    row_conflicts_.push_back(encode_value(check));
   } else {
+    // In its turn, it would report the conflict of a later row, which a trigger may still resolve.
     pending_checks_.append_row(encode_value(check));
   }
+}
+
+void ForeignKeyEnforcer::queue_row_conflicts(RowBuffer& queue) {
+  for (const std::string& check : row_conflicts_) queue.append_row(check);
+  row_conflicts_.clear();
+}
+
+bool ForeignKeyEnforcer::is_check_superseded(const ForeignKeyCheck& check,
+                                             std::size_t action_index) {
+  using enum ForeignKeyCheck::Kind;
+  if (action_updates_.empty() || (check.kind != kReferencingRow && check.kind != kIndexEntry))
+    return false;
+  if (action_updates_.size() >= kMaxActionUpdateCount) return true;
+  std::string_view row_key = check.subject;
+  if (check.kind == kIndexEntry) {
+    const std::shared_ptr<OpenTable> table = open_table(check.table_id, LockMode::kRowShare);
+    if (!table) return false;
+    const std::vector<IndexDefinition>& indexes = table->definition->indexes;
+    const auto index = std::ranges::find(indexes, check.tree_id, &IndexDefinition::tree_id);
+    if (index == indexes.end()) return false;
+    row_key = get_indexed_row_key(*index, check.subject, {});
+  }
+  const auto update = action_updates_.find({check.table_id, std::string(row_key)});
+  return update != action_updates_.end() && update->second > action_index;
 }
 
 void ForeignKeyEnforcer::check_index_entry(const ForeignKeyCheck& check) {
@@ -411,7 +442,12 @@ void ForeignKeyEnforcer::finish_statement() {
         ++statement_number_;
         runtime_.get_access().advance_command();
       }
-      run_action(decode_value<ForeignKeyCheck>(pending_actions_.get_row(index)), written_tables);
+      const auto check = decode_value<ForeignKeyCheck>(pending_actions_.get_row(index));
+      if (is_check_superseded(check, index)) {
+        pending_checks_.append_row(encode_value(check));
+      } else {
+        run_action(check, written_tables);
+      }
       triggers_.queue_statement_events();
     }
     for (std::size_t index = 0; index < pending_checks_.get_row_count(); ++index) {
@@ -419,6 +455,7 @@ void ForeignKeyEnforcer::finish_statement() {
     }
     pending_actions_.clear();
     pending_checks_.clear();
+    action_updates_.clear();
     revalidated_constraint_ids_.clear();
   }
   ++statement_number_;
@@ -559,7 +596,9 @@ bool ForeignKeyEnforcer::lock_reference(const TableDefinition& table,
 }
 
 void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check, ObjectUseScope& written_tables) {
-  if (check.kind == ForeignKeyCheck::Kind::kReferencingRow) return run_check(check);
+  if (check.kind == ForeignKeyCheck::Kind::kReferencingRow ||
+      check.kind == ForeignKeyCheck::Kind::kIndexEntry)
+    return run_check(check);
   std::optional<Constraint> constraint = open_constraint(check, LockMode::kRowShare);
   if (!constraint) return;
   const ReferentialAction action = get_action(constraint->foreign_key, check);

@@ -12,6 +12,8 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "sql/binder/table_expressions.h"
 #include "sql/executor/buffers.h"
@@ -36,7 +38,8 @@ class ForeignKeyEnforcer {
   void record_write(const WritePlan& plan, std::span<const Value> old_row, std::string_view new_key,
                     std::span<const Value> new_row, bool checks_all_references = false);
 
-  // Schedules the check of an entry of a deferrable unique or exclusion constraint.
+  // Schedules the check of an entry of a deferrable unique or exclusion constraint. The
+  // record_write() of its row must follow.
   void record_possible_conflict(const TableDefinition& table, const IndexDefinition& index,
                                 std::string_view entry_key);
 
@@ -90,6 +93,10 @@ class ForeignKeyEnforcer {
                           std::span<const Value> new_row);
   void schedule_check(const ForeignKeyDefinition& foreign_key, const ForeignKeyCheck& check,
                       RowBuffer& queue);
+  void queue_row_conflicts(RowBuffer& queue);
+  // Returns whether an action may have updated the row of `check` since that was queued at
+  // `action_index`. A further action may then still make the row valid.
+  bool is_check_superseded(const ForeignKeyCheck& check, std::size_t action_index);
   void run_action(const ForeignKeyCheck& check, ObjectUseScope& written_tables);
   void write_referencing_rows(const ForeignKeyCheck& check, ObjectUseScope& written_tables);
   bool can_postpone_check(const Constraint& constraint);
@@ -99,10 +106,15 @@ class ForeignKeyEnforcer {
 
   StatementRuntime& runtime_;
   // Both hold encoded ForeignKeyChecks. As in PostgreSQL, actions and checks run in the order of
-  // the writes, and for one write in that of the constraints' creation. Only the references of
-  // updated rows can be checked last, because a cascade may still change them.
+  // the writes, and for one write in that of the constraints' creation. `pending_checks_`
+  // run last, because a cascade may still change their rows: superseded checks, those of entries
+  // without a visible conflict, and in a table without triggers, those of index entries and of the
+  // references of updated rows.
   RowBuffer pending_actions_;
   RowBuffer pending_checks_;
+  std::vector<std::string> row_conflicts_;  // Encoded checks of the row that is being written.
+  // By table id and row key: the size of `pending_actions_` at the row's last update by an action.
+  std::map<std::pair<ObjectId, std::string>, std::size_t> action_updates_;
   std::map<ObjectId, std::shared_ptr<OpenTable>> open_tables_;
   std::set<ObjectId> revalidated_constraint_ids_;
   std::uint64_t statement_number_ = 1;

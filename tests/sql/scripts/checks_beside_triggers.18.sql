@@ -9,3 +9,33 @@ UPDATE trips SET train = 9
 CREATE TRIGGER "Earlier" AFTER UPDATE ON trips FOR EACH ROW EXECUTE FUNCTION add_train(0)
 UPDATE trips SET train = 20
 SELECT * FROM trains ORDER BY id
+-- So is that of a table from which a cascade starts, and that of a row which a cascade writes.
+CREATE TABLE stops (trip int REFERENCES trips ON UPDATE CASCADE)
+UPDATE trips SET train = 30
+DROP TRIGGER "Earlier" ON trips
+UPDATE trips SET train = train + id - 1
+UPDATE trips SET train = 30 + id
+SELECT * FROM trips ORDER BY id
+CREATE TABLE crews (train int REFERENCES trips ON UPDATE CASCADE REFERENCES trains)
+INSERT INTO crews VALUES (1)
+CREATE TRIGGER "Earlier" AFTER UPDATE ON crews FOR EACH ROW EXECUTE FUNCTION add_train(0)
+UPDATE trips SET id = 50 WHERE id = 1
+TABLE crews
+-- A row that a cascade updates again is checked after that.
+CREATE TABLE cars (id int PRIMARY KEY, previous int REFERENCES cars ON UPDATE CASCADE, train int)
+CREATE TRIGGER later AFTER UPDATE ON cars FOR EACH ROW EXECUTE FUNCTION add_train(0)
+INSERT INTO cars VALUES (1, NULL, 1), (2, 1, 1), (3, 2, 1)
+UPDATE cars SET id = id + 10, previous = CASE id WHEN 3 THEN 1 ELSE previous END
+SELECT * FROM cars ORDER BY id
+-- A deferrable unique key is checked in turn too.
+CREATE TABLE seats (id int PRIMARY KEY, number int UNIQUE DEFERRABLE)
+CREATE FUNCTION remove_later_seats() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM seats WHERE number = NEW.number AND id > NEW.id; RETURN NULL; END'
+CREATE TRIGGER later AFTER INSERT OR UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION remove_later_seats()
+INSERT INTO seats VALUES (1, 1), (2, 1), (3, 2), (4, 3), (5, 4)
+INSERT INTO seats VALUES (6, 1)
+UPDATE seats SET number = number / 2
+SELECT * FROM seats ORDER BY id
+CREATE TRIGGER "Earlier" AFTER INSERT ON seats FOR EACH ROW EXECUTE FUNCTION remove_later_seats()
+INSERT INTO seats VALUES (0, 2)
+INSERT INTO seats VALUES (9, 2)
+SELECT * FROM seats ORDER BY id

@@ -1,0 +1,19 @@
+# Deferrable unique keys and some references were not checked in turn with `AFTER` triggers
+
+**Found by** a comparison with PostgreSQL 18.
+
+**How it showed.** An `AFTER` trigger could not remove a later row's duplicate under a deferrable unique constraint (23505). Nor could it supply the referenced row of an update (23503),
+if a cascade started from the table or had written the row.
+
+**Cause.** Those checks ran after the statement's last foreign key action, [because a cascade may still change the row](no-action-after-cascades.md). Without actions, that is before every trigger.
+
+**Fix.** In a table with triggers they wait in the queue of the actions. A check moves to the end only if an action has updated its row since it was queued. The statement remembers 1,024 such rows, and beyond that assumes it of all.
+
+**Failed attempt.** Queuing every possible conflict in turn rejected statements that PostgreSQL accepts: an erased entry counts as a possible conflict, and that row's check then reported a later row's duplicate. Only a visible conflict is checked in turn.
+
+**Remaining.** PostgreSQL checks a row that a cascade has updated again in the turn of that update. Of 3,200 generated statements with cascades and triggers, 140 differed from it before and 10 do now, all with such a row.
+Eight fail with another of their two violations, one fails needlessly, and one is accepted because a trigger supplies the referenced row. Nine of the ten had matched before.
+
+**Cost.** In a table with triggers, a second index search for each possible conflict.
+
+**Tests.** `tests/sql/scripts/checks_beside_triggers.18.sql`. `test_result_matches_postgres[reference_of_a_row_that_a_cascade_updates]` is expected to fail.
