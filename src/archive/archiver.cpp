@@ -69,11 +69,13 @@ void Archiver::set_input(std::optional<ArchiverInput> input) {
     unarchived_samples_.clear();
     unrestorable_time_.reset();
     chain_time_.reset();
+    complete_time_.reset();
   }
   input_ = std::move(input);
   if (!statistics_.start_time) statistics_.start_time = get_wall_time();
   if (input_ && unarchived_samples_.size() < kMaxSampleCount) {
-    unarchived_samples_.push_back({input_->published_position.lsn, Clock::now()});
+    unarchived_samples_.push_back({input_->published_position.lsn, Clock::now(),
+                                   input_->role == Role::kPrimary || input_->record.is_replica()});
   }
 }
 
@@ -91,6 +93,8 @@ ArchiverStatus Archiver::get_status() const {
                         .lag = log_lag,
                         .error = log_worker_.error.empty() ? base_worker_.error : log_worker_.error,
                         .statistics = statistics_};
+  if (complete_time_)
+    status.complete_age = std::chrono::ceil<Duration>(Clock::now() - *complete_time_);
   if (unrestorable_time_)
     status.lag =
         std::max(log_lag, std::chrono::floor<Duration>(Clock::now() - *unrestorable_time_));
@@ -236,6 +240,9 @@ void Archiver::publish_progress(bool is_writer) {
     statistics_.last_archived = {head_.start_position.lsn, head_.last_commit.time};
   while (!unarchived_samples_.empty() &&
          unarchived_samples_.front().lsn <= head_.end_position.lsn) {
+    if (const PublicationSample& sample = unarchived_samples_.front();
+        sample.has_all_commits && sample.lsn != Lsn{})
+      complete_time_ = sample.time;
     unarchived_samples_.pop_front();
   }
 }

@@ -27,6 +27,9 @@ struct ArchiverStatus {
   Duration lag{};     // The age of the oldest commit that this node has, and no restore can reach.
   std::string error;  // Empty if the last attempts succeeded.
   ArchiverStatistics statistics;
+  // The age of the last moment at which this node, as the primary or in a replica, had only commits
+  // that the archive now has. Unlike `lag`, it does not start at zero in a new process.
+  std::optional<Duration> complete_age;
 };
 
 // Sends a request to the archiver's own node, and blocks for the reply.
@@ -72,6 +75,7 @@ class Archiver {
   struct PublicationSample {
     Lsn lsn;
     Clock::time_point time;
+    bool has_all_commits;  // The node was the primary, or in a replica.
   };
 
   // These three return the pause before the next step.
@@ -98,11 +102,12 @@ class Archiver {
   std::function<RequestSender()> create_sender_;
   std::stop_source stop_source_;
 
-  mutable std::mutex mutex_;  // Guards the next seven.
+  mutable std::mutex mutex_;  // Guards the next eight.
   std::optional<ArchiverInput> input_;
   ArchiverStatistics statistics_;
   std::deque<PublicationSample> unarchived_samples_;
-  std::optional<LogHeader> last_head_;  // The last log object.
+  std::optional<Clock::time_point> complete_time_;  // See ArchiverStatus::complete_age.
+  std::optional<LogHeader> last_head_;              // The last log object.
   bool has_written_head_ = false;
   std::optional<Clock::time_point>
       unrestorable_time_;  // Since when its chain lacks an intact base.

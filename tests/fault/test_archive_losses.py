@@ -2,11 +2,13 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 from archive_tools import Archive
 from holdfast_tools.cluster import run_holdfast, wait_until
-from node_tools import fetch_role
+from node_tools import fetch_role, kill_nodes
+from postgres_tools import start_call
 from recovery_tools import commit_sale, find_nodes, run_command
 
 
@@ -85,6 +87,19 @@ def test_command_that_ends_a_lagging_archive_waits_or_fails(cluster, archive, co
     run_command(cluster, *command.split(), expected_error="lacks the commits of pair pair1")
     hidden_directory.rename(archive.directory)
     run_command(cluster, *command.split())
+    assert archive.restore_sales() == [0, 1, 2, 3]
+
+
+def test_restarted_members_do_not_hide_the_lag(cluster, archive):
+    hidden_directory = archive.directory.rename(archive.directory.with_name("hidden"))
+    commit_sale(cluster, 3)
+    kill_nodes(cluster, find_nodes(cluster))
+    command = start_call(run_holdfast, "archive", "disable", "--data-dir", cluster.directory)
+    time.sleep(2)  # The nodes then measure their lag from a time after the command's start.
+    cluster.start_processes()
+    assert "has made no progress" in command.result(timeout=60).stderr
+    hidden_directory.rename(archive.directory)
+    run_command(cluster, "archive", "disable")
     assert archive.restore_sales() == [0, 1, 2, 3]
 
 

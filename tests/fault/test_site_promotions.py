@@ -138,6 +138,20 @@ def test_former_source_archives_its_last_commits_and_no_later_one(cluster, repli
     assert archive.restore_sales() == [1, 2, 3]
 
 
+def test_former_source_keeps_archiving_until_the_archive_has_its_commits(
+    cluster, replica, tmp_path
+):
+    archive = Archive(tmp_path / "archive")
+    archive.enable_for(cluster)
+    hidden_directory = archive.directory.rename(tmp_path / "hidden")
+    commit_sale(cluster, 2)
+    run_command(replica, "site", "switchover")
+    run_command(cluster, "archive", "disable", expected_error="has made no progress")
+    hidden_directory.rename(archive.directory)
+    run_command(cluster, "archive", "disable")
+    assert archive.restore_sales() == [1, 2]
+
+
 def test_rebooted_replica_is_promoted_after_a_confirmation(cluster, replica):
     kill_site(cluster)
     nodes = replica.fetch_pair().nodes
