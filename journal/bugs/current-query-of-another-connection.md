@@ -7,6 +7,6 @@
 **Cause.** Calls of other pairs lacked the text, and a pooled session kept its last statement. Only the origin refused the functions that describe one pair.
 
 **Fix.** Operations and votes carry the text, and a session forgets its statement when it gets another connection. If the text is too large to send, `current_query()` fails there with 54000.
-Still open: `check_route` refuses the local functions only on the origin.
+`check_route` refuses the functions that describe one pair on every pair, with 0A000.
 
-**Test.** The first four tests of `test_statement_context.py`. The fourth is an expected failure.
+**Test.** In `test_statement_context.py`: those of `current_query`, and `test_local_function_is_refused_on_another_pair`.

@@ -53,7 +53,6 @@ def test_query_that_is_not_sent_fails_only_current_query(database, connection):
         connection.execute(statement)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="only the origin refuses them")
 @pytest.mark.parametrize("function_name", ["pg_backend_pid", "txid_current"])
 def test_local_function_is_refused_on_another_pair(database, connection, function_name):
     create_trigger(connection, f"NEW.owner := {function_name}()")

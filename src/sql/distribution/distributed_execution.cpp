@@ -78,7 +78,8 @@ void check_snapshot(const ExecutionContext& context) {
 
 void check_route(const StatementRoute& route, const ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
-  if (!route.local_object_name.empty() && distribution.is_origin()) {
+  if (!route.local_object_name.empty() &&
+      distribution.get_role() != DistributionContext::Role::kInspector) {
     throw_not_distributable(route.local_object_name,
                             "It describes one pair. Connect to that pair by its name.");
   }
