@@ -2,10 +2,10 @@
 
 **Found by** an independent tester (a model).
 
-**How it showed.** After `ALTER SEQUENCE ... RESTART`, `last_value` in the same routine returned the former position. After `CREATE SEQUENCE`, it failed with 42P01.
+**How it showed.** After `ALTER SEQUENCE ... RESTART` or `TRUNCATE ... RESTART IDENTITY` in the same routine, `last_value` was the old one. After `CREATE SEQUENCE`, the read failed with 42P01.
 
-**Cause.** The read asked the other pairs, which run a step's DDL only after that step.
+**Cause.** The read asks the other pairs for their positions, and they run the routine's DDL only after its step.
 
-**Fix.** None yet. The step could record the counters that it has restarted, and read those only on its own pair. A new counter alone does not show a restart: a change of options makes one too.
+**Fix.** The step records the counters that it has created or restarted, and reads those on its own pair alone, as it already did after `setval`. A later `ALTER SEQUENCE` passes that on to its new counter.
 
-**Test.** `test_routine_reads_the_sequence_that_it_has_changed`, an expected failure.
+**Tests.** `test_routine_reads_the_sequence_that_it_has_changed`. `test_routine_that_keeps_a_position_reads_that_of_another_pair` covers the cases that must still ask.

@@ -190,16 +190,15 @@ def test_prepared_pair_has_the_names_and_privileges_of_a_visible_commit(create_d
         reader.close()
 
 
-@pytest.mark.xfail(
-    raises=(AssertionError, errors.UndefinedTable),
-    reason="the other pairs answer before they run the routine's DDL",
-)
 @pytest.mark.parametrize(
     ("statements", "expected_value"),
     [
         ("ALTER SEQUENCE ticket_ids RESTART WITH 3", 3),
         ("DROP SEQUENCE ticket_ids; CREATE SEQUENCE ticket_ids", 1),
         ("ALTER SEQUENCE ticket_ids RESTART WITH 3; ALTER SEQUENCE ticket_ids CACHE 2", 3),
+        ("ALTER SEQUENCE ticket_ids RESTART WITH 3; ALTER SEQUENCE ticket_ids MAXVALUE 900", 3),
+        ("PERFORM setval('ticket_ids', 7); ALTER SEQUENCE ticket_ids MAXVALUE 900", 7),
+        ("ALTER SEQUENCE ticket_ids OWNED BY seats.seat; TRUNCATE seats RESTART IDENTITY", 1),
     ],
 )
 def test_routine_reads_the_sequence_that_it_has_changed(database, statements, expected_value):
@@ -211,6 +210,25 @@ def test_routine_reads_the_sequence_that_it_has_changed(database, statements, ex
         )
         connection.execute("SELECT setval('ticket_ids', 500)")
         assert query_value(connection, "SELECT change_sequence()") == expected_value
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "ALTER SEQUENCE ticket_ids MAXVALUE 900",
+        "BEGIN ALTER SEQUENCE ticket_ids RESTART; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END",
+    ],
+)
+def test_routine_that_keeps_a_position_reads_that_of_another_pair(database, statements):
+    with database.open_connection() as connection:
+        connection.execute(
+            f"""DROP SEQUENCE IF EXISTS ticket_ids; CREATE SEQUENCE ticket_ids;
+            CREATE OR REPLACE FUNCTION change_sequence() RETURNS bigint LANGUAGE plpgsql
+                AS $$ BEGIN {statements}; RETURN (SELECT last_value FROM ticket_ids); END $$"""
+        )
+        query = f"SELECT nextval('ticket_ids') FROM seats WHERE service_id = {database.keys[1]}"
+        last_value = max(query_column(connection, query))
+        assert query_value(connection, "SELECT change_sequence()") == last_value
 
 
 def test_statement_cannot_distribute_a_table_that_it_reads(database):

@@ -9,6 +9,7 @@
 #include "sql/catalog/sequence_bounds.h"
 #include "sql/catalog/sequences.h"
 #include "sql/ddl/object_names.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -166,6 +167,10 @@ void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
   sequence.cache_size = options.cache_size.value_or(sequence.cache_size);
 
   DataAccess& access = editor.get_access();
+  DistributionContext* distribution = editor.get_context().distribution;
+  const bool is_assigned =
+      distribution != nullptr &&
+      (is_new || options.restart || distribution->has_assignment(sequence.counter_id));
   if (is_new || options.restart) {
     restart_sequence(access, sequence,
                      options.restart.value_or(std::nullopt).value_or(sequence.start));
@@ -174,11 +179,12 @@ void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
     const SequencePosition position = get_sequence_position(sequence, access);
     restart_sequence(access, sequence, position.value);
     if (position.is_called) access.get_writer().set_counter(sequence.counter_id, position.value);
-    if (editor.get_context().distribution != nullptr && sequence.increment != old_increment)
+    if (distribution != nullptr && sequence.increment != old_increment)
       align_sequence_positions(sequence, old_increment, editor.get_context());
   }
   check_within_bounds(sequence, "RESTART", get_sequence_position(sequence, access).value);
-  if (!is_new && options.restart && editor.get_context().distribution != nullptr)
+  if (is_assigned) distribution->restarted_counter_ids.push_back(sequence.counter_id);
+  if (!is_new && options.restart && distribution != nullptr)
     reset_sequence_bound(sequence, sequence.first_value, access);
 }
 

@@ -9,6 +9,7 @@
 #include "sql/ddl/pending_checks.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/executor/trigger_queue.h"
 
 namespace holdfast::sql {
@@ -66,8 +67,10 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
     for (const ObjectId sequence_id : table.owned_sequence_ids) {
       SequenceDefinition& sequence = editor.edit_sequence(sequence_id);
       restart_sequence(editor.get_access(), sequence, sequence.start);
-      if (editor.get_context().distribution != nullptr)
+      if (DistributionContext* distribution = editor.get_context().distribution) {
+        distribution->restarted_counter_ids.push_back(sequence.counter_id);
         reset_sequence_bound(sequence, sequence.start, editor.get_access());
+      }
     }
   }
   fire_triggers(TriggerTiming::kAfter);

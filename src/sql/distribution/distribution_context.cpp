@@ -97,6 +97,7 @@ void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_v
   batch_addresses_.clear();
   key_checks_.clear();
   unaligned_counter_ids.clear();
+  restarted_counter_ids.clear();
 }
 
 std::vector<PairIndex> DistributionContext::list_other_pairs() const {
@@ -365,6 +366,7 @@ void DistributionContext::roll_back_operations(std::size_t mark) {
 }
 
 bool DistributionContext::has_assignment(TreeId counter_id) const {
+  if (is_origin() && std::ranges::count(restarted_counter_ids, counter_id) > 0) return true;
   return std::ranges::any_of(operations_, [&](const AddressedOperation& entry) {
     return entry.counter_id == counter_id &&
            std::get<SequenceAssignment>(entry.operation).may_move_back;

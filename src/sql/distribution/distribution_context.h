@@ -180,7 +180,7 @@ class DistributionContext final : public IdSource {
   // As no rollback undoes setval, the SequenceAssignments stay, unless their counter is gone.
   [[nodiscard]] std::size_t mark_operations() { return first_open_index_ = operations_.size(); }
   void roll_back_operations(std::size_t mark);
-  // Returns whether an operation sets the counter of every other pair, whatever its position there.
+  // Returns whether the step sets the counter of every other pair, whatever its position there.
   [[nodiscard]] bool has_assignment(TreeId counter_id) const;
   [[nodiscard]] SequenceAssignment* find_returned_assignment(ObjectId sequence_id);
   // Later row changes follow all present operations.
@@ -231,6 +231,8 @@ class DistributionContext final : public IdSource {
   std::optional<PausedScan> paused_scan;  // Set by SplitPlan::run_fragments().
   // Of sequences whose positions on the other pairs arrive only after this step.
   std::vector<TreeId> unaligned_counter_ids;
+  // Of sequences that this step has created or restarted, as the other pairs do only after it.
+  std::vector<TreeId> restarted_counter_ids;
   // The session's, which it stores again when the step succeeds.
   std::optional<StagedIndexBuild> index_build;
   IndexStageResult index_stage_result;  // The worst of the other pairs, for the continuation.
