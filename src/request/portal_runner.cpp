@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "common/digest.h"
 #include "request/branch_coordinator.h"
 #include "request/row_storage.h"
 #include "request/string_staging.h"
@@ -16,14 +17,30 @@ namespace {
 using Pausing = StoringSink::Pausing;
 using Purpose = StatementScope::Purpose;
 
+// Covers the role and each other setting that may affect how a statement is bound.
+std::uint64_t hash_binding_settings(const AssignedSettings& settings) {
+  SettingMap values = settings.local_values;
+  values.insert(settings.session_values.begin(), settings.session_values.end());
+  Digest digest;
+  for (const auto& [name, value] : values) {
+    if (name.find('.') == std::string::npos && !name.ends_with("_timeout") &&
+        name != "application_name")
+      digest.add_values(name, value);
+  }
+  return digest.get_hash();
+}
+
 // Lets a query that has returned no row start again on the pair that one of its routines needs.
-// There it could not tell the transaction's writes from before its opening from later ones.
+// There it could not tell the transaction's writes from before its opening from later ones, and it
+// is bound again with the present settings.
 void release_unread_portal(SessionEnvironment& environment, Session& session,
                            const std::string& name) {
   const PortalPosition* position = session.portal_positions.find(name);
   if (!session.distribution || !session.distribution->is_signal(sqlstate::kWrongPair) ||
       position == nullptr || !position->view || position->query_state.has_started() ||
       session.portals.find(name)->is_held ||
+      session.portals.find(name)->settings_hash !=
+          hash_binding_settings(session.settings->assigned) ||
       BranchCoordinator(environment, session).is_any_prepare_needed())
     return;
   session.set_portal_position(name, {});  // Unpins its snapshot.
@@ -350,6 +367,8 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
     scope->finish_step();
     portal.read_object_ids = description->read_object_ids;
     portal.query = std::move(select.query);
+    if (session_.distribution)
+      portal.settings_hash = hash_binding_settings(session_.settings->assigned);
   } else if (scope && source.promised_columns) {
     check_result_columns(source, *environment_.sql.describe_statement(
                                      *statement, source.parameter_types, scope->get_context()));

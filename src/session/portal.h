@@ -36,6 +36,8 @@ struct Portal {
   sql::OpenQuery query;                 // Its plan is null until the portal gets a ReadView.
   // The portal has started on this other pair, which has its query and its position.
   std::optional<PairIndex> remote_pair;
+  // In a distributed database: of the settings with which it was opened before its first row.
+  std::optional<std::uint64_t> settings_hash;
 };
 
 // Numbers the queries of a session that have written a segment, from 1.

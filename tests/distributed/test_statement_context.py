@@ -104,6 +104,46 @@ def test_cursor_follows_its_function_to_another_pair(database, connection):
             assert fetch_seat_keys(connection, key) == [key] * 5
 
 
+def declare_remote_cursor(database, connection, before_declare=""):
+    """Open the cursor `page` on the first pair, for a function that needs the second."""
+    create_seat_function(connection)
+    connection.execute(f"SELECT FROM seats WHERE service_id = {database.keys[0]}")
+    connection.execute(
+        f"""BEGIN; {before_declare}; DECLARE page CURSOR FOR
+            SELECT extract(month FROM date '01/02/2020') FROM list_seats({database.keys[1]})"""
+    )
+
+
+@pytest.mark.parametrize(
+    ("before_declare", "before_fetch"),
+    [
+        ("", "SET datestyle = dmy"),
+        ("", "SET LOCAL search_path = pg_catalog, public"),
+        ("SET ROLE cursor_reader", "RESET ROLE"),
+    ],
+)
+def test_cursor_is_not_bound_again_with_other_settings(database, before_declare, before_fetch):
+    with database.open_connection() as connection:
+        connection.execute("CREATE ROLE cursor_reader; GRANT SELECT ON seats TO cursor_reader")
+        try:
+            declare_remote_cursor(database, connection, before_declare)
+            connection.execute(before_fetch)
+            with pytest.raises(errors.FeatureNotSupported):
+                connection.execute("FETCH ALL FROM page")
+        finally:
+            connection.execute("ROLLBACK")
+            connection.execute("REVOKE ALL ON seats FROM cursor_reader; DROP ROLE cursor_reader")
+
+
+def test_cursor_follows_its_function_after_unrelated_settings_and_a_takeover(create_database):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        declare_remote_cursor(database, connection, "SET datestyle = dmy")
+        connection.execute("SET app.seat = 1; SET LOCAL statement_timeout = '1min'")
+        database.cluster.kill_node("primary", 0)
+        assert query_column(connection, "FETCH ALL FROM page") == [2] * 5
+
+
 @pytest.mark.xfail(raises=errors.FeatureNotSupported, reason="the cursor stays on its first pair")
 @pytest.mark.parametrize("is_held", [False, True], ids=["after_write", "with_hold"])
 def test_held_cursor_or_cursor_of_a_writer_follows_its_function(database, is_held):
