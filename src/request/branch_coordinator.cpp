@@ -10,7 +10,6 @@
 #include "request/script_window.h"
 #include "request/session_changes.h"
 #include "request/transaction_block.h"
-#include "session/session_activity.h"
 #include "txn/shard_lock.h"
 
 namespace holdfast {
@@ -74,20 +73,12 @@ void forward_notice(Session& session, std::string_view body) {
   if (session.reply.get_size_with_output() < 2 * kChunkSize) session.reply.append_notice(message);
 }
 
-// Returns OperationWork::client_query for `work_count` works. Each statement of a script sends the
-// whole script again, so the second limit keeps its cost from growing quadratically.
+// Returns OperationWork::client_query for `work_count` works.
 std::string_view get_client_query(const Session& session, std::size_t work_count) {
-  constexpr std::size_t kMaxSizePerStatement = std::size_t{8} << 20;
-  constexpr std::size_t kMaxSizePerScript = std::size_t{64} << 20;
-  const std::optional<QueryProgress>& query = session.progress->query;
-  const std::string_view text = !query && session.latest_statement
+  const std::string_view text = !session.progress->query && session.latest_statement
                                     ? std::string_view(session.latest_statement->text)
-                                    : get_full_statement_text(session);
-  const std::size_t size = text.size() * work_count;
-  return size <= kMaxSizePerStatement &&
-                 size * (query ? query->statement_count : 1) <= kMaxSizePerScript
-             ? text
-             : std::string_view();
+                                    : find_client_query(session).value_or("");
+  return can_send_client_query(session, text.size() * work_count) ? text : std::string_view();
 }
 
 Duration measure_elapsed_time(const SessionEnvironment& environment, const Session& session) {
@@ -178,7 +169,8 @@ void BranchCoordinator::redirect_request(const sql::DistributionContext::Destina
                     static_cast<std::uint8_t>(session_.routing->redirect_count + 1),
                     std::max(session_.routing->map_version, destination.map_version),
                     measure_elapsed_time(environment_, session_)};
-  const bool keeps_script = open_script_window(session_, work);
+  std::string window_text;
+  const bool keeps_script = open_script_window(session_, work, window_text);
   const bool has_query_message = work.progress.query && work.query_text.empty();
   const std::size_t first_offset = has_query_message
                                        ? std::exchange(work.progress.query->message_offset, 0)

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "session/session_activity.h"
 #include "sql/types/utf8.h"
 
 namespace holdfast {
 
-bool open_script_window(Session& session, ContinueWork& work) {
+bool open_script_window(Session& session, ContinueWork& work, std::string& buffer) {
   constexpr std::uint64_t kStatementCount = 16;
   std::optional<QueryProgress>& query = work.progress.query;
   ParsedScript& script = session.parsed_script;
@@ -26,7 +27,9 @@ bool open_script_window(Session& session, ContinueWork& work) {
   script.counted_size = offset;
   query->window = {is_last ? std::nullopt : std::optional(session.distribution->get_own_pair()),
                    query->statement_index, end_index, script.character_count};
-  work.query_text = text.substr(offset, end_offset - offset);
+  buffer = text.substr(offset, end_offset - offset);
+  if (can_send_client_query(session, text.size())) buffer.append(1, '\0').append(text);
+  work.query_text = buffer;
   return !is_last;
 }
 
@@ -36,6 +39,23 @@ void adopt_query_text(Session& session, const ContinueWork& work) {
     return query->window.reset();
   session.forget_query_text();
   if (!work.query_text.empty()) session.query_text.edit() = work.query_text;
+}
+
+std::optional<std::string_view> find_client_query(const Session& session) {
+  const std::optional<QueryProgress>& query = session.progress->query;
+  if (!query || !query->window) return get_full_statement_text(session);
+  const std::string_view text = *session.query_text;
+  const std::size_t separator_offset = text.find('\0');
+  if (separator_offset == std::string_view::npos) return std::nullopt;
+  return text.substr(separator_offset + 1);
+}
+
+bool can_send_client_query(const Session& session, std::size_t size) {
+  constexpr std::size_t kMaxSizePerStatement = std::size_t{8} << 20;
+  constexpr std::size_t kMaxSizePerScript = std::size_t{64} << 20;
+  const std::optional<QueryProgress>& query = session.progress->query;
+  return size <= kMaxSizePerStatement &&
+         size * (query ? query->statement_count : 1) <= kMaxSizePerScript;
 }
 
 }  // namespace holdfast

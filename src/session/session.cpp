@@ -116,6 +116,9 @@ void Session::forget_transaction() {
 }
 
 std::string_view Session::get_query_text() const {
+  // A window ends at a NUL; see request/script_window.h.
+  if (progress->query && progress->query->window)
+    return std::string_view(*query_text).substr(0, query_text->find('\0'));
   if (!query_text->empty()) return *query_text;
   std::string_view input = std::string_view(*request).substr(progress->query->message_offset);
   return postgres::decode_query(postgres::take_frontend_message(input).body);

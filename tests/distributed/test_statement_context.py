@@ -1,11 +1,12 @@
 """A statement has the same text, timeout and definitions on every pair that it uses."""
 
+import itertools
 from concurrent.futures import wait
 
 import psycopg
 import pytest
 from blocked_commit import create_scans
-from distributed_database import SEAT_COUNT
+from distributed_database import SEAT_COUNT, fetch_owners
 from holdfast_tools.cluster import wait_until
 from node_tools import kill_nodes
 from postgres_tools import query_column, query_value, start_call
@@ -43,6 +44,58 @@ def test_deferred_trigger_of_a_vote_has_the_current_query(database, connection):
     statement = "UPDATE seats SET owner = 'Ada' WHERE seat = 1"
     connection.execute(statement)
     assert messages == [statement] * 60
+
+
+def run_script(database, connection, select_list, comment_size=0):
+    """Run 200 queries that change the pair. Return the script, and the value of each query."""
+    script = f"/* {'x' * comment_size} */" + "".join(
+        f"SELECT {select_list} FROM seats WHERE seat = 1 AND service_id = {key};"
+        for key in itertools.islice(itertools.cycle(database.keys), 200)
+    )
+    cursor = connection.execute(script, prepare=False)
+    values = [cursor.fetchone()[0]]
+    while cursor.nextset():
+        values.append(cursor.fetchone()[0])
+    return script, values
+
+
+def test_current_query_has_all_of_a_redirected_script(database):
+    with database.open_connection() as connection:
+        script, values = run_script(database, connection, "current_query()")
+        assert set(values) == {script}
+
+
+def test_trigger_on_every_pair_has_all_of_a_redirected_script(database):
+    with database.open_connection() as connection:
+        create_trigger(connection, "NEW.owner := current_query()")
+        connection.execute(f"SELECT FROM seats WHERE service_id = {database.keys[1]}")
+        script = "SELECT 1;" * 70 + "UPDATE seats SET owner = '' WHERE seat = 1"
+        connection.execute(script, prepare=False)
+        query = "SELECT DISTINCT owner FROM seats WHERE seat = 1"
+        assert query_column(connection, query) == [script]
+
+
+def test_redirected_script_keeps_its_text_across_a_takeover(create_database):
+    database = create_database(2)
+    with database.open_connection() as connection, database.open_connection() as blocker:
+        first_key, second_key = database.keys
+        blocker.execute(f"BEGIN; SELECT FROM seats WHERE service_id = {second_key} FOR UPDATE")
+        connection.execute(f"SELECT FROM seats WHERE service_id = {first_key}")
+        statement = f"UPDATE seats SET owner = current_query() WHERE service_id = {second_key};"
+        script = "SELECT 1;" * 10 + statement * 70
+        call = start_call(lambda: connection.execute(script, prepare=False))
+        database.wait_for_waiters(1, 1)
+        database.cluster.kill_node("primary", 1)
+        blocker.execute("COMMIT")
+        call.result(timeout=30)
+        assert fetch_owners(connection, [second_key]) == [script]
+
+
+def test_redirected_script_that_is_not_sent_fails_only_current_query(database):
+    with database.open_connection() as connection:
+        assert run_script(database, connection, "seat", comment_size=1 << 20)[1] == [1] * 200
+        with pytest.raises(errors.ProgramLimitExceeded, match="current_query"):
+            run_script(database, connection, "length(current_query())", comment_size=1 << 20)
 
 
 def test_query_that_is_not_sent_fails_only_current_query(database, connection):
