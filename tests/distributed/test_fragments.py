@@ -158,6 +158,21 @@ def test_condition_reads_the_setting_of_a_statement_trigger(connection):
     assert query_value(connection, statement) == 2
 
 
+@pytest.mark.parametrize("trigger_table", ["batch", "batch_rows"])
+def test_condition_reads_the_setting_of_a_row_trigger(connection, trigger_table):
+    connection.execute(
+        f"""CREATE TABLE batch (seat int) PARTITION BY LIST (seat); SET app.is_filled = false;
+        CREATE TABLE batch_rows PARTITION OF batch DEFAULT;
+        CREATE FUNCTION fill_batch() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN SET LOCAL app.is_filled = true; RETURN NEW; END $$;
+        CREATE TRIGGER fill BEFORE INSERT ON {trigger_table}
+            FOR EACH ROW EXECUTE FUNCTION fill_batch()"""
+    )
+    statement = """INSERT INTO batch SELECT seat FROM seats
+        WHERE seat = 1 AND (service_id < 0) = current_setting('app.is_filled')::bool"""
+    assert connection.execute(statement).rowcount == 1
+
+
 LATEST_DAY = """(SELECT max(extract(day FROM timestamptz '2020-01-01 20:00+00'
     + seat * interval '1 s')) FROM seats)"""
 
@@ -178,11 +193,49 @@ def test_routine_cannot_change_a_setting_that_a_fragment_has_read(connection):
         connection.execute(f"SELECT set_value('timezone', 'Asia/Tokyo'), {LATEST_DAY}")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the fragments run when the cursor is declared")
-def test_cursor_filters_by_the_setting_of_its_first_fetch(connection):
+def declare_cursor(connection, query, begin="BEGIN"):
+    """Declare the cursor `numbers`, and then change `app.seat` from 1 to 2."""
     connection.execute(
-        """SET app.seat = 1; BEGIN; DECLARE numbers CURSOR FOR
-            SELECT seat FROM seats WHERE seat = current_setting('app.seat')::int;
-        SET app.seat = 2"""
+        f"SET app.seat = 1; {begin}; DECLARE numbers CURSOR FOR {query}; SET app.seat = 2"
     )
+
+
+SEAT_CONDITION = "seat = current_setting('app.seat')::int"
+SEAT_QUERY = f"SELECT seat FROM seats WHERE {SEAT_CONDITION}"
+
+
+@pytest.mark.parametrize(
+    "begin", ["BEGIN", "BEGIN READ ONLY DEFERRABLE", "BEGIN ISOLATION LEVEL READ COMMITTED"]
+)
+def test_cursor_filters_by_the_setting_of_its_first_fetch(connection, begin):
+    declare_cursor(connection, SEAT_QUERY, begin)
+    assert query_column(connection, "FETCH 7 FROM numbers") == [2] * 7
+    assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 53
+
+
+def test_cursor_that_reads_a_setting_sees_no_later_write(connection):
+    declare_cursor(connection, SEAT_QUERY)
+    connection.execute("DELETE FROM seats")
+    assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
+
+
+def test_unread_cursor_that_reads_a_setting_survives_takeovers(create_database):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        declare_cursor(connection, SEAT_QUERY)
+        for pair_index in range(2):
+            database.cluster.kill_node("primary", pair_index)
+        assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the fragments run when the cursor is declared")
+def test_sorted_cursor_filters_by_the_setting_of_its_first_fetch(connection):
+    declare_cursor(connection, f"{SEAT_QUERY} ORDER BY service_id")
+    assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the fragments run when the cursor is declared")
+def test_policy_of_a_cursor_reads_the_setting_of_its_first_fetch(connection):
+    add_policy(connection, SEAT_CONDITION)
+    declare_cursor(connection, "SELECT seat FROM seats")
     assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60

@@ -7,6 +7,7 @@
 #include "common/overloaded.h"
 #include "common/scoped_assignment.h"
 #include "sql/catalog/sequences.h"
+#include "sql/ddl/index_build_stages.h"
 #include "sql/distribution/catalog_changes.h"
 #include "sql/distribution/distributed_tables.h"
 #include "sql/distribution/map_changes.h"
@@ -221,6 +222,7 @@ std::optional<std::span<const std::string_view>> route_statement(const Statement
       distribution.require_pair(kFirstPair);
     RepeatedStatement repetition = make_query_repetition(call, plan, context);
     repetition.page_size = distribution.page_size = choose_page_size(call, plan, context);
+    repetition.is_opening_query = distribution.is_opening_query;
     const auto results = distribution.require_rows(std::move(repetition), context);
     if (!results.empty() && call.statement.get_data().shape->syntax.has_write_or_lock)
       distribution.row_quotas = decode_value<OperationResult>(results.front()).row_quotas;
@@ -320,6 +322,8 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
       }
       result.row_quotas = context.distribution->row_quotas = repetition.row_quotas;
       context.distribution->page_size = repetition.page_size;
+      const ScopedAssignment opening(context.distribution->is_opening_query,
+                                     repetition.is_opening_query);
       result.fragment_rows =
           run_fragments(statement, repetition.parameter_types, parameters, context);
       result.paused_scan = std::exchange(context.distribution->paused_scan, {});

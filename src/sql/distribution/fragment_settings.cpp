@@ -48,19 +48,27 @@ SettingReads find_setting_reads(BoundQuery& query) {
   return reads;
 }
 
-bool has_before_statement_trigger(const BoundQuery& query) {
+bool has_before_insert_trigger(const WritePlan& plan) {
+  const auto fires_before_insert = [](const BoundTrigger& trigger) {
+    return trigger.definition->timing == TriggerTiming::kBefore &&
+           trigger.definition->has_event(TriggerEvent::kInsert);
+  };
+  return std::ranges::any_of(plan.triggers, fires_before_insert) ||
+         std::ranges::any_of(plan.member_plans, [&](const auto& member) {
+           return std::ranges::any_of(member.second->triggers, fires_before_insert);
+         });
+}
+
+// Returns whether a trigger of the statement fires before it has read its last row.
+bool has_early_trigger(const BoundQuery& query) {
   const auto* insert = std::get_if<InsertNode>(&query.write);
-  return insert != nullptr && std::ranges::any_of(insert->write_plan->table->triggers,
-                                                  [](const TriggerDefinition& trigger) {
-                                                    return !trigger.is_row_level &&
-                                                           trigger.timing == TriggerTiming::kBefore;
-                                                  });
+  return insert != nullptr && has_before_insert_trigger(*insert->write_plan);
 }
 
 }  // namespace
 
 SettingChanges::SettingChanges(BoundStatement& statement)
-    : may_change_setting_(has_before_statement_trigger(*statement.query)) {
+    : may_change_setting_(has_early_trigger(*statement.query)) {
   const auto visit_value = [this](ExpressionPtr& value) { visit_calls(*value); };
   visit_expressions(*statement.query, visit_value);
   for (const BoundCtePtr& cte : statement.ctes) visit_expressions(*cte->query, visit_value);
@@ -92,6 +100,11 @@ bool SettingChanges::may_affect_query(BoundQuery& query) const {
 
 void SettingChanges::collect_watched_settings(BoundQuery& query, SettingNames& names) const {
   if (may_change_setting_) names.merge(find_setting_reads(query).names);
+}
+
+bool may_read_settings(BoundQuery& query) {
+  const SettingReads reads = find_setting_reads(query);
+  return reads.may_read_any || !reads.names.empty();
 }
 
 void watch_fragment_settings(const SettingNames& names, const StatementPlan& merge_plan,

@@ -31,6 +31,9 @@ class SettingChanges {
   bool sets_builtin_setting_ = false;  // By a call of set_config in the statement itself.
 };
 
+// Ignores the subqueries of `query`.
+[[nodiscard]] bool may_read_settings(BoundQuery& query);
+
 // Makes `merge_plan` fail with 0A000 if it changes one of those settings.
 void watch_fragment_settings(const SettingNames& names, const StatementPlan& merge_plan,
                              ExecutionContext& context);

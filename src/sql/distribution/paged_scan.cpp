@@ -72,7 +72,9 @@ std::size_t compute_first_page_size(std::size_t pair_count) {
 ScanPage read_first_page(PreparedPlan& fragment_plan, std::span<const Value> parameters,
                          std::size_t page_size, ExecutionContext& context) {
   ScanPosition position;
-  auto [rows, is_paused] = run_page(fragment_plan, parameters, position, page_size, context);
+  auto [rows, is_paused] = page_size > 0
+                               ? run_page(fragment_plan, parameters, position, page_size, context)
+                               : std::pair(std::string(), true);
   if (!is_paused) return {std::move(rows)};
   position.plan = *fragment_plan.open_query({}, context.access).plan;
   for (const Value& parameter : parameters) append_stored_value(position.parameters, parameter);

@@ -21,6 +21,7 @@ struct ScanPage {
 // Returns the size of each pair's first page.
 std::size_t compute_first_page_size(std::size_t pair_count);
 
+// With a `page_size` of 0, the scan pauses before it evaluates anything.
 ScanPage read_first_page(PreparedPlan& fragment_plan, std::span<const Value> parameters,
                          std::size_t page_size, ExecutionContext& context);
 // Precondition: `context` has the write id limit of `scan`.

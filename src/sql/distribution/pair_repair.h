@@ -4,7 +4,6 @@
 // transaction. It leaves alone the definitions, and the tables whose definitions differ. All
 // functions are for the write thread.
 
-#include "sql/ddl/index_build_stages.h"
 #include "sql/distribution/remote_operation.h"
 #include "sql/planner/plan.h"
 

@@ -426,6 +426,7 @@ class QuerySplitter {
     }
     name_columns(fragment);
     const auto collect_settings = [this](BoundQuery& query, const KeyFacts&) {
+      part_.reads_settings |= may_read_settings(query);
       setting_changes_.collect_watched_settings(query, part_.setting_names);
     };
     KeyFactWalker(statement_, binder_.context.execution.access,

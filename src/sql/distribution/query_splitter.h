@@ -33,6 +33,7 @@ struct QueryPart {
   bool is_traced = false;
   bool has_confirmation = false;  // Of kAfterTrace.
   bool claims_all_rows = false;   // No LIMIT applies, so no other row can replace a lost candidate.
+  bool reads_settings = false;    // The result of a fragment may depend on one.
   SettingNames setting_names;     // For watch_fragment_settings().
 };
 

@@ -79,10 +79,10 @@ struct RepeatedStatement {
   bool is_sole_ddl = false;
   bool is_nested = false;  // It belongs to a routine.
   DdlChoices choices;
-  std::map<ObjectId, std::uint64_t> layout_hashes;  // These two are a query's TableComparison.
-  std::map<ObjectId, std::uint64_t> row_hashes;
+  std::map<ObjectId, std::uint64_t> layout_hashes;  // Of a query's tables. See pair_fence.h.
   RowQuotas row_quotas;
-  std::size_t page_size = 0;  // Of a paged scan. 0: the pair returns all of its rows.
+  std::size_t page_size = 0;      // Of a paged scan. 0: the pair returns all of its rows.
+  bool is_opening_query = false;  // See DistributionContext.
 };
 
 // See paged_scan.h. As an operation, it asks `pair` for the next page.

@@ -163,7 +163,10 @@ std::vector<std::string> SplitPlan::run_fragments(std::span<const Value> paramet
                                                   ExecutionContext& context) const {
   std::vector<std::string> rows(fragment_plans.size());
   if (const std::size_t size = context.distribution->page_size; size > 0 && rows.size() == 1) {
-    ScanPage page = read_first_page(*fragment_plans[0], parameters, size, context);
+    // The settings may change before a cursor's first FETCH.
+    const bool is_deferred = context.distribution->is_opening_query && reads_settings;
+    ScanPage page =
+        read_first_page(*fragment_plans[0], parameters, is_deferred ? 0 : size, context);
     context.distribution->paused_scan = std::move(page.paused_scan);
     rows[0] = std::move(page.rows);
     return rows;
@@ -244,6 +247,7 @@ std::shared_ptr<const SplitPlan> get_split_plan(const StatementData& statement,
     plan.fragment_plans.push_back(plan_part());
   }
   plan.claims_all_rows = part.claims_all_rows;
+  plan.reads_settings = part.reads_settings;
   plan.setting_names = part.setting_names;
   plan.claim_indexes = part.claim_indexes;
   plan.follower_indexes = part.follower_indexes;

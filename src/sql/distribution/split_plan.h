@@ -44,6 +44,7 @@ struct SplitPlan {
   PreparedPlanPtr traced_merge_plan;  // Null unless it is traced. It reads the locked quotas.
   bool has_confirmation = false;      // See QueryPart for the remaining fields.
   bool claims_all_rows = false;
+  bool reads_settings = false;
   SettingNames setting_names;
   std::vector<std::size_t> claim_indexes;
   std::vector<std::size_t> follower_indexes;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "common/fiber.h"
+#include "common/overloaded.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/virtual_tables.h"
@@ -51,6 +52,23 @@ bool is_final_sort(const PlanNode& root) {
 }
 
 // Visits consumers before producers, so that a producer knows which of its slots are read.
+// Returns whether a trigger or a CHECK of `query` runs user code between its rows.
+bool runs_routine_between_rows(const BoundQuery& query) {
+  const auto* insert = std::get_if<InsertNode>(&query.write);
+  if (insert != nullptr && insert->replaced_event) return true;
+  return std::visit(
+      Overloaded{[](std::monostate) { return false; },
+                 [](const auto& node) { return node.write_plan->may_change_rows_early; }},
+      query.write);
+}
+
+bool may_change_settings(const BoundStatement& statement) {
+  return statement.changes_settings || runs_routine_between_rows(*statement.query) ||
+         std::ranges::any_of(statement.ctes, [](const BoundCtePtr& cte) {
+           return runs_routine_between_rows(*cte->query);
+         });
+}
+
 class Finalizer {
  public:
   Finalizer(PlannerState& state, StatementPlan& plan) : state_(state), plan_(plan) {
@@ -214,7 +232,7 @@ class Finalizer {
           node->function != nullptr && node->function->volatility == Volatility::kStable;
       const bool is_scalar = node->function == nullptr || node->function->evaluate != nullptr;
       if (!is_caching || node->has_slot || node->is_volatile() || !is_scalar) return nullptr;
-      if (state_.statement.changes_settings && !is_immutable(node)) return nullptr;
+      if (may_change_settings_ && !is_immutable(node)) return nullptr;
       ExpressionPtr value = lower_expression(node, false);
       return make_expression({.kind = ExpressionKind::kCached,
                               .type_id = node->type_id,
@@ -618,6 +636,7 @@ class Finalizer {
   bool has_effects_ = false;  // Since the innermost finalize_in_context() began.
   std::map<std::uint32_t, bool> subquery_effects_;
   std::map<std::uint32_t, bool> cte_effects_;
+  const bool may_change_settings_ = may_change_settings(state_.statement);
   bool has_stable_call_ = false;
   bool has_sort_or_distinct_ = false;
   bool is_caching_ = true;

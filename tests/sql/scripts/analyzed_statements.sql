@@ -59,3 +59,16 @@ CREATE SEQUENCE dropped_numbers;
 SELECT nextval('dropped_numbers'), lastval();
 DROP SEQUENCE dropped_numbers;
 SELECT lastval();
+-- A row trigger changes a setting that its statement reads for the next row.
+CREATE TABLE counted_rows (id int PRIMARY KEY, counter text);
+CREATE FUNCTION count_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.counter', (current_setting('app.counter')::int + 1)::text, false); RETURN coalesce(NEW, OLD); END $$;
+CREATE TRIGGER count_row BEFORE INSERT OR UPDATE OR DELETE ON counted_rows FOR EACH ROW EXECUTE FUNCTION count_row();
+SET app.counter = 0;
+INSERT INTO counted_rows SELECT n, current_setting('app.counter') FROM generate_series(1, 3) n RETURNING counter, current_setting('app.counter');
+UPDATE counted_rows SET counter = current_setting('app.counter') RETURNING counter;
+WITH deleted AS (DELETE FROM counted_rows RETURNING current_setting('app.counter')) SELECT * FROM deleted ORDER BY 1;
+CREATE VIEW counted_view AS SELECT * FROM counted_rows;
+CREATE TRIGGER count_row INSTEAD OF INSERT ON counted_view FOR EACH ROW EXECUTE FUNCTION count_row();
+INSERT INTO counted_view SELECT n, current_setting('app.counter') FROM generate_series(1, 3) n RETURNING counter;
+DROP TABLE counted_rows CASCADE;
+DROP FUNCTION count_row;
