@@ -46,6 +46,44 @@ def test_rows_are_found_by_the_current_local_key(link, local_change):
     assert query_value(link.subscriber, LAST_ERROR) == ""
 
 
+def subscribe_partitioned_table(link):
+    link.publisher.execute("CREATE TABLE seats (id int PRIMARY KEY, rank int)")
+    link.subscriber.execute(
+        """CREATE TABLE seats (id int PRIMARY KEY, rank int) PARTITION BY RANGE (id);
+           CREATE TABLE other_seats PARTITION OF seats DEFAULT"""
+    )
+    link.subscribe_to_all()
+    link.publisher.execute("INSERT INTO seats VALUES (1, 1), (2, 2); UPDATE seats SET rank = id")
+    wait_until_confirmed(link.publisher)
+
+
+def test_new_trigger_of_a_partition_fires_for_each_change(link):
+    subscribe_partitioned_table(link)
+    link.subscriber.execute(
+        """CREATE TABLE audit (operation text, id int, row_count int);
+           CREATE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+               INSERT INTO public.audit SELECT tg_op, NEW.id, count(*) FROM public.seats;
+               RETURN NULL;
+           END $$;
+           CREATE TRIGGER log_change AFTER INSERT OR UPDATE OF id ON other_seats
+               FOR EACH ROW EXECUTE FUNCTION log_change();
+           ALTER TABLE other_seats ENABLE ALWAYS TRIGGER log_change"""
+    )
+    link.publisher.execute("UPDATE seats SET rank = 0 WHERE id = 2")
+    link.publisher.execute("INSERT INTO seats SELECT generate_series(3, 1100)")
+    link.check_tables("seats")
+    counts = "SELECT operation, count(*) FROM audit WHERE row_count = id GROUP BY 1 ORDER BY 1"
+    assert link.subscriber.execute(counts).fetchall() == [("INSERT", 1098), ("UPDATE", 1)]
+
+
+def test_new_deferrable_key_of_a_partition_is_deferred(link):
+    subscribe_partitioned_table(link)
+    link.subscriber.execute("ALTER TABLE other_seats ADD UNIQUE (rank) DEFERRABLE")
+    link.publisher.execute("UPDATE seats SET rank = 3 - rank")
+    link.check_tables("seats")
+    assert query_value(link.subscriber, LAST_ERROR) == ""
+
+
 def test_local_table_that_takes_the_name_gets_no_changes(link):
     link.execute_on_both(CREATE_SALES)
     link.subscribe_to_all()

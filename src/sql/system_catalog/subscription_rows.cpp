@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <deque>
+
 #include "common/digest.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/replica_routines.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/functions/function_builder.h"
@@ -142,9 +145,29 @@ std::int64_t compute_table_hash(ObjectId table_id, CatalogReader& catalog) {
   for (const CheckDefinition& check : table->checks) digest.add_values(check.id);
   for (const TriggerDefinition& trigger : table->triggers)
     digest.add_values(trigger.id, trigger.name, trigger.state);
-  // Each local transaction computes this hash, so it reads no partition.
-  if (!table->is_partitioned()) digest.add_values(compute_batchable_events(table, catalog));
+  digest.add_values(compute_batchable_events(table, catalog));
+  if (table->is_partitioned()) {
+    // SET CONSTRAINTS names these. Other new partitions need no reconnection.
+    for (const TablePtr& member : list_hierarchy(table, catalog)) {
+      for (const IndexDefinition& index : member->indexes) {
+        if (index.is_deferrable) digest.add_values(index.id, index.name);
+      }
+      for (const TriggerDefinition& trigger : member->triggers) {
+        if (trigger.is_deferrable) digest.add_values(trigger.id, trigger.name, trigger.state);
+      }
+    }
+  }
   return static_cast<std::int64_t>(digest.get_hash() >> 1);
+}
+
+// DDL on a partition takes no lock on its ancestors.
+void lock_table_and_partitions(ObjectId table_id, DataAccess& access) {
+  for (std::deque<ObjectId> ids = {table_id}; !ids.empty(); ids.pop_front()) {
+    lock_table(access, ids.front(), LockMode::kRowExclusive);
+    const TablePtr table = CatalogReader(access, ReadMode::kLatest).find_table(ids.front());
+    if (!table || !table->is_partitioned()) continue;
+    for (const ChildTable& child : table->children) ids.push_back(child.id);
+  }
 }
 
 Value hash_subscribed_table(Arguments arguments, const CallContext& call) {
@@ -182,7 +205,7 @@ Value lock_subscribed_table(Arguments arguments, const CallContext& call) {
       return relation ? relation->id : kNoObject;
     };
     const ObjectId table_id = find_table_id();
-    if (table_id != kNoObject) lock_table(access, table_id, LockMode::kRowExclusive);
+    if (table_id != kNoObject) lock_table_and_partitions(table_id, access);
     CatalogReader catalog(access, ReadMode::kLatest);
     if (find_table_id() != table_id ||
         compute_table_hash(table_id, catalog) != arguments[2].get_integer())
