@@ -16,14 +16,6 @@ ZONE_COLUMN = """SET TIME ZONE 'Asia/Shanghai';
 DOCUMENTS = """CREATE TABLE documents (words tsvector) PARTITION BY RANGE (words);
     CREATE TABLE low PARTITION OF documents FOR VALUES FROM (MINVALUE) TO ('b');
     CREATE TABLE high PARTITION OF documents DEFAULT; INSERT INTO documents VALUES ('aa')"""
-CASCADES = """CREATE TABLE trains (id int PRIMARY KEY);
-    CREATE TABLE cars (id int PRIMARY KEY, previous int REFERENCES cars ON UPDATE SET NULL,
-        train int REFERENCES trains);
-    CREATE FUNCTION add_train() RETURNS trigger LANGUAGE plpgsql
-        AS 'BEGIN INSERT INTO trains VALUES (9) ON CONFLICT DO NOTHING; RETURN NULL; END';
-    CREATE TRIGGER "Earlier" AFTER UPDATE ON cars FOR EACH ROW WHEN (NEW.previous IS NULL)
-        EXECUTE FUNCTION add_train();
-    INSERT INTO cars VALUES (1, 1)"""
 COLLATIONS = """CREATE TABLE stations (name text, code text COLLATE "C");
     INSERT INTO stations VALUES ('é', 'é');
     CREATE TABLE labels AS SELECT CASE WHEN true THEN name ELSE code END AS label FROM stations"""
@@ -36,7 +28,6 @@ CASES = {
         "INSERT INTO runs VALUES ('2027-01-05 23:00', 'CST')",
     ),
     "range_partitions_of_documents": (DOCUMENTS, "TABLE high"),
-    "reference_of_a_row_that_a_cascade_updates": (CASCADES, "UPDATE cars SET id = 2, train = 9"),
     "collation_of_a_constant_case": (COLLATIONS, "SELECT upper(label) FROM labels"),
     "unread_json_surrogate": (r"""SELECT '"\ud800"'::json ->> 0""",),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),

@@ -307,8 +307,11 @@ void TableWriter::update_completed_row(std::string_view key, std::span<const Val
     access.get_locks().lock_key(tree_ids_[0], key, LockMode::kForUpdate);
   };
   // A foreign key check names its row by the key, and is pending only for the transaction's writes.
-  const bool may_lose_check = foreign_keys_ != nullptr && row_entry.key != key &&
-                              access.get_reader().has_written_key(tree_ids_[0], key, WriteId{});
+  // An action supersedes it too: see ForeignKeyEnforcer::is_check_superseded().
+  const bool may_lose_check =
+      foreign_keys_ != nullptr &&
+      (row_entry.key != key || (triggers_ != nullptr && triggers_->is_in_action())) &&
+      access.get_reader().has_written_key(tree_ids_[0], key, WriteId{});
   if (row_entry.key == key) {
     access.get_writer().put_entry(tree_ids_[0], key, row_entry.value);
   } else {

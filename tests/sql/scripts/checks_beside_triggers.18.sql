@@ -39,3 +39,9 @@ CREATE TRIGGER "Earlier" AFTER INSERT ON seats FOR EACH ROW EXECUTE FUNCTION rem
 INSERT INTO seats VALUES (0, 2)
 INSERT INTO seats VALUES (9, 2)
 SELECT * FROM seats ORDER BY id
+-- The references of a row that a cascade updates again are checked in the turn of that update.
+CREATE TABLE wagons (id int PRIMARY KEY, previous int REFERENCES wagons ON UPDATE SET NULL, train int REFERENCES trains)
+CREATE TRIGGER "Earlier" AFTER UPDATE ON wagons FOR EACH ROW WHEN (NEW.previous IS NULL) EXECUTE FUNCTION add_train(0)
+INSERT INTO wagons VALUES (1, 1)
+UPDATE wagons SET id = 2, train = 90
+TABLE wagons
