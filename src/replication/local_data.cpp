@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/large_strings.h"
+#include "replication/slot_log_backfill.h"
 #include "replication/superseded_data.h"
 #include "storage/leaf_preloader.h"
 #include "txn/version_store.h"
@@ -89,6 +90,8 @@ LocalData::LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std
   cache_warmer_ = std::make_unique<CacheWarmer>(context, *store_);
 }
 
+LocalData::~LocalData() = default;
+
 void LocalData::load_state(const ReplicatedStateFactory& create_state) {
   if (state_) return;
   const TimePoint start_time = context_.loop.get_time();
@@ -114,6 +117,8 @@ void LocalData::load_state(const ReplicatedStateFactory& create_state) {
   }
   checkpoints_->finish_replay(state_->get_versions().get_next_write_id());
   apply_task_ = context_.scheduler.start_task([this] { apply_queued_frames(); });
+  slot_log_backfill_ = std::make_unique<SlotLogBackfill>(context_, *log_, store_->get_disk_space(),
+                                                         state_->get_versions().get_slot_table());
   context_.record_mark(CoverageMark::kWalReplayFinished);
   context_.logger.info("replayed the WAL from {} to {} in {} ms",
                        format_position(checkpoint_position), format_position(applied_position_),
@@ -218,6 +223,7 @@ void LocalData::handle_tick() {
   }
   log_->set_checkpoint_lsn(checkpoints_->get_committed_lsn());
   log_->expire_retentions();
+  if (slot_log_backfill_) slot_log_backfill_->handle_tick();
   slot_retention_.reset();
   if (const std::optional<Lsn> lsn = checkpoints_->find_slot_lsn())
     slot_retention_.emplace(log_->get_retention(), *lsn, context_.options.max_slot_wal_keep_size);

@@ -14,6 +14,8 @@
 
 namespace holdfast {
 
+class SlotLogBackfill;
+
 // The content of a data directory and the state machine over it: page store, log, checkpoints and
 // apply queue. Opening and replaying are separate steps, so that a diverged log is truncated before
 // any of it is applied. The state never moves backward: to discard it, open the directory again.
@@ -29,6 +31,7 @@ class LocalData {
   static void install_copy(NodeContext& context, CheckpointImporter& importer);
 
   LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std::string metadata);
+  ~LocalData();
 
   // Builds the state from the checkpoint and the WAL, unless it exists. Suspends.
   void load_state(const ReplicatedStateFactory& create_state);
@@ -119,6 +122,7 @@ class LocalData {
   std::unique_ptr<DataVerifier> verifier_;
   std::unique_ptr<SpaceMonitor> space_monitor_;
   std::unique_ptr<CacheWarmer> cache_warmer_;
+  std::unique_ptr<SlotLogBackfill> slot_log_backfill_;
   Task apply_task_;
 };
 

@@ -195,6 +195,13 @@ void LocalLog::trim_entries(std::uint64_t max_size) {
   description_.base_lsn = std::max(description_.base_lsn, wal_->get_base_position().lsn);
 }
 
+bool LocalLog::prepend_entries(Lsn lsn,
+                               const std::function<std::optional<WalEntry>()>& read_entry) {
+  if (!wal_->prepend_entries(lsn, read_entry)) return false;
+  if (!wal_->get_damage()) description_.base_lsn = lsn;
+  return true;
+}
+
 void LocalLog::withdraw_old_entries() { description_.base_lsn = description_.checkpoint_lsn; }
 
 bool LocalLog::is_congested() const { return wal_->get_unwritten_size() > kMaxUnwrittenSize; }

@@ -49,6 +49,8 @@ class LocalLog {
   // Recycles the WAL up to the checkpoint, except what a slot of get_retention() keeps. No slot
   // keeps more than `max_size` bytes.
   void trim_entries(std::uint64_t max_size);
+  // See WriteAheadLog::prepend_entries().
+  bool prepend_entries(Lsn lsn, const std::function<std::optional<WalEntry>()>& read_entry);
   // Stops offering the WAL up to the checkpoint to followers, because part of it is unreadable.
   void withdraw_old_entries();
   void set_checkpoint_lsn(Lsn lsn) { description_.checkpoint_lsn = lsn; }

@@ -36,6 +36,10 @@ std::string format_spare_name(SegmentNumber number) {
   return format_segment_name(number) + kSpareSuffix;
 }
 
+std::string format_prefix_name(SegmentNumber number) {
+  return format_segment_name(number) + ".prefix";
+}
+
 std::set<SegmentNumber> list_segments(Disk& disk) {
   std::set<SegmentNumber> numbers;
   for (const std::string& name : disk.list_files()) {
@@ -155,7 +159,8 @@ void activate_segment(const WalSegment& segment, const WalSegment* previous) {
 void WalDirectory::reset_log(Disk& disk, Position position) {
   disk.sync_directory();
   const std::set<SegmentNumber> numbers = list_segments(disk);
-  const SegmentNumber number = numbers.empty() ? 1 : *numbers.rbegin() + 1;
+  const SegmentNumber number = (numbers.empty() ? 1 : *numbers.rbegin() + 1) +
+                               (position.lsn == Lsn{} ? 0 : kMaxPrefixSegmentCount);
   const std::unique_ptr<File> file = disk.open_file(format_spare_name(number));
   file->set_size(0);
   publish_file(disk, *file, format_spare_name(number), {number, true, position, 0, 0});
@@ -222,6 +227,26 @@ void WalDirectory::remove_spare_files() {
   changed_.notify_all();
 }
 
+std::unique_ptr<File> WalDirectory::create_prefix_file(SegmentNumber number) {
+  return disk_.open_file(format_prefix_name(number));
+}
+
+void WalDirectory::remove_prefix_files(const SegmentList& prefix) {
+  for (const auto& segment : prefix) disk_.remove_file(format_prefix_name(segment->number));
+}
+
+// Recovery accepts a missing predecessor only if no file has a lower number.
+void WalDirectory::publish_prefix(const SegmentList& prefix, const WalSegment& first_segment) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+  while (!discarded_numbers_.empty()) scheduler_.sleep_for(kPollInterval);
+  activate_segment(first_segment, prefix.back().get());
+  first_segment.file->sync_data();
+  for (const auto& segment : boost::adaptors::reverse(prefix)) {
+    disk_.rename_file(format_prefix_name(segment->number), format_segment_name(segment->number));
+    disk_.sync_directory();
+  }
+}
+
 void WalDirectory::maintain_files() {
   while (true) {
     changed_.wait_until(
@@ -236,9 +261,12 @@ void WalDirectory::maintain_files() {
 }
 
 void WalDirectory::recycle_file(SegmentNumber number) {
-  if (spare_names_.size() < kMaxSpareCount) {
-    disk_.rename_file(format_segment_name(number), format_spare_name(number));
-    spare_names_.push_back(format_spare_name(number));
+  // A segment of a prefix can have the number of an earlier one.
+  const std::string name = format_spare_name(number);
+  if (spare_names_.size() < kMaxSpareCount && std::ranges::count(spare_names_, name) == 0 &&
+      std::ranges::count(surplus_names_, name) == 0) {
+    disk_.rename_file(format_segment_name(number), name);
+    spare_names_.push_back(name);
   } else {
     disk_.remove_file(format_segment_name(number));
   }

@@ -15,6 +15,9 @@ namespace holdfast::storage {
 // Begins the name of every file of a log.
 inline constexpr std::string_view kWalNamePrefix = "wal-";
 
+// A log that starts after a position leaves this many numbers for the segments of a prefix.
+inline constexpr SegmentNumber kMaxPrefixSegmentCount = 4096;
+
 // The segments of a log, oldest first.
 using SegmentList = std::deque<std::shared_ptr<WalSegment>>;
 
@@ -46,6 +49,14 @@ class WalDirectory {
   // Recycles or removes the file in the background. Files disappear in the order of these calls.
   void discard_segment(SegmentNumber number);
   void remove_spare_files();
+
+  // A *prefix* is a chain of segments that is to precede the log. Recovery removes their files
+  // unless they have been published.
+  std::unique_ptr<File> create_prefix_file(SegmentNumber number);
+  void remove_prefix_files(const SegmentList& prefix);
+  // A crash leaves the log with some of the last segments of `prefix`. Precondition: those are
+  // synced, and `first_segment` is the start of the log, and is not discarded during the call.
+  void publish_prefix(const SegmentList& prefix, const WalSegment& first_segment);
 
  private:
   void maintain_files();

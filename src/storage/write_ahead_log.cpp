@@ -220,10 +220,73 @@ void WriteAheadLog::trim_through(Lsn lsn) {
   trim_lsn_ = std::max(trim_lsn_, std::min(lsn, end_position_.lsn));
   // The log must keep a segment whose header is durable.
   while (segments_.size() > 1 && segments_[1]->synced_size > 0 &&
-         segments_[1]->base_position.lsn <= trim_lsn_ && truncated_numbers_.empty()) {
+         segments_[1]->base_position.lsn <= trim_lsn_ && truncated_numbers_.empty() &&
+         !is_publishing_prefix_) {
     directory_.discard_segment(segments_.front()->number);
     segments_.pop_front();
   }
+}
+
+bool WriteAheadLog::prepend_entries(Lsn lsn,
+                                    const std::function<std::optional<WalEntry>()>& read_entry) {
+  const std::shared_ptr<WalSegment> first_segment = segments_.front();
+  if (first_segment->number == 1) return false;
+  storage::SegmentList prefix;
+  if (!write_prefix(prefix, lsn, *first_segment, read_entry) ||
+      segments_.front() != first_segment) {
+    directory_.remove_prefix_files(prefix);
+    return false;
+  }
+  is_publishing_prefix_ = true;
+  directory_.publish_prefix(prefix, *first_segment);
+  is_publishing_prefix_ = false;
+  segments_.insert(segments_.begin(), prefix.begin(), prefix.end());
+  trim_lsn_ = std::min(trim_lsn_, lsn);
+  ++truncation_count_;  // A reader may have a trimmed segment whose number is in use again.
+  return true;
+}
+
+bool WriteAheadLog::write_prefix(storage::SegmentList& prefix, Lsn lsn,
+                                 const WalSegment& first_segment,
+                                 const std::function<std::optional<WalEntry>()>& read_entry) {
+  const storage::AlignedBuffer buffer(write_buffer_.get_size());
+  const auto write_last_segment = [&] {
+    WalSegment& segment = *prefix.back();
+    while (segment.written_size < segment.size)
+      segment.write_records(buffer, storage::WalWriteMode::kWriteOnly);
+  };
+  const auto finish_last_segment = [&] {
+    write_last_segment();
+    prefix.back()->file->sync_data();
+    prefix.back()->synced_size = prefix.back()->size;
+    prefix.back()->release_buffers();
+  };
+  storage::SegmentNumber next_number =
+      first_segment.number - std::min(first_segment.number - 1, storage::kMaxPrefixSegmentCount);
+  for (Position position{.lsn = lsn}; position.lsn < first_segment.base_position.lsn;) {
+    const std::optional<WalEntry> entry = read_entry();
+    if (!entry || entry->position.lsn > first_segment.base_position.lsn) return false;
+    HOLDFAST_CHECK(entry->position.lsn > position.lsn);
+    if (prefix.empty()) position.epoch = entry->position.epoch;
+    // The segment with the last free number takes all remaining entries.
+    if (prefix.empty() ||
+        (next_number < first_segment.number &&
+         prefix.back()->size + storage::get_record_size(entry->payload.size()) > segment_size_)) {
+      if (!prefix.empty()) finish_last_segment();
+      const WalSegment* previous = prefix.empty() ? nullptr : prefix.back().get();
+      WalSegment& segment =
+          *prefix.emplace_back(std::make_shared<WalSegment>(next_number++, position));
+      segment.file = directory_.create_prefix_file(segment.number);
+      activate_segment(segment, previous);
+    }
+    prefix.back()->append_record(entry->position, entry->payload, /*is_marker=*/false);
+    if (prefix.back()->size - prefix.back()->written_size >= kBackgroundWriteSize)
+      write_last_segment();
+    position = entry->position;
+    scheduler_.yield_if_due();
+  }
+  finish_last_segment();
+  return true;
 }
 
 WalReader::WalReader(WriteAheadLog& log, Lsn lsn) : log_(&log), last_lsn_(lsn) {}

@@ -76,6 +76,11 @@ class WriteAheadLog {
   void truncate_after(Lsn lsn);
   // Recycles, in the background, the segments that hold only entries with an LSN <= `lsn`.
   void trim_through(Lsn lsn);
+  // Durably adds the entries between `lsn` and the base, which `read_entry` returns in order.
+  // Returns false, without a change, if that returns nothing or the base advances meanwhile. The
+  // log stays usable. Suspends. Precondition: `lsn` is below the base, and no other call is in
+  // progress.
+  bool prepend_entries(Lsn lsn, const std::function<std::optional<WalEntry>()>& read_entry);
 
  private:
   friend class WalReader;
@@ -86,6 +91,9 @@ class WriteAheadLog {
       const storage::WalSegment& segment) const;
   void append_record(const WalEntry& entry, bool is_marker);
   void add_segment(storage::SegmentNumber number);
+  // Returns whether `prefix` reaches the base of `first_segment`.
+  bool write_prefix(storage::SegmentList& prefix, Lsn lsn, const storage::WalSegment& first_segment,
+                    const std::function<std::optional<WalEntry>()>& read_entry);
   void run_writer();
   void write_appended_records(storage::WalWriteMode mode);
   void sync_write_segment();
@@ -111,6 +119,7 @@ class WriteAheadLog {
   std::uint64_t started_sync_count_ = 0;
   std::uint64_t completed_sync_count_ = 0;
   bool is_writing_ = false;
+  bool is_publishing_prefix_ = false;  // Nothing is trimmed meanwhile.
   std::optional<Damage> damage_;
   std::function<void()> durability_observer_;
   Signal work_added_;

@@ -1,6 +1,7 @@
 """Damage to the files of one node is detected, never served, and repaired from a peer."""
 
 import os
+import re
 import signal
 import time
 from pathlib import Path
@@ -24,7 +25,7 @@ from recorded_workload import run_recorded_workload
 # From docs/development/data-format.md.
 SUPERBLOCK_OFFSETS = [0, 4096]
 FIRST_PAYLOAD_OFFSET = 4096 + 56
-ACTIVE_FLAG_OFFSET = 25  # If the segment number is below 128.
+SEGMENT_NUMBER_OFFSET = 24  # A varint, which the active flag follows.
 
 VERIFICATION_MESSAGE = "the verification of the data file failed"
 
@@ -32,7 +33,8 @@ VERIFICATION_MESSAGE = "the verification of the data file failed"
 def list_active_segments(directory):
     def is_active(path):
         with path.open("rb") as file:
-            return os.pread(file.fileno(), 1, ACTIVE_FLAG_OFFSET) == b"\1"
+            fields = os.pread(file.fileno(), 11, SEGMENT_NUMBER_OFFSET)
+        return re.match(rb"[\x80-\xff]*[\x00-\x7f]\x01", fields) is not None
 
     return [path for path in sorted(directory.glob("wal-*[0-9]")) if is_active(path)]
 

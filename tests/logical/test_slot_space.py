@@ -10,12 +10,13 @@ import psycopg2
 import psycopg2.errors
 import pytest
 from change_stream import ChangeStream, get_sqlstate
-from disk_faults import invert_bytes, limit_disk_capacity, preload_injector
+from disk_faults import invert_bytes, limit_disk_capacity, measure_used_size, preload_injector
 from holdfast_tools.cluster import wait_until
-from node_tools import kill_nodes, promote_node, wait_until_settled
+from node_tools import kill_and_restart, kill_nodes, promote_node, wait_until_settled
 from postgres_tools import query_value
 
 MEBIBYTE = 1 << 20
+FETCH_MESSAGE = "fetched the earlier WAL of the replication slots"
 
 
 def create_slot(connection):
@@ -113,8 +114,8 @@ def test_damaged_wal_of_the_primary_is_replaced(cluster):
     wait_until(lambda: "installed the data copy" in cluster.get_log_path(primary).read_text())
 
 
-def promote_node_without_slot_wal(cluster, has_copied):
-    """Leave the slot with 41 unread commits, whose WAL the primary lacks. Returns a connection."""
+def start_spare_without_slot_wal(cluster, has_copied):
+    """Leave the slot with 41 unread commits, whose WAL the returned spare lacks."""
     cluster.restart_with_node_options(disk_reserve="32MB", checkpoint_wal_size="8MB")
     connection = cluster.open_connection()
     create_slot(connection)
@@ -137,9 +138,16 @@ def promote_node_without_slot_wal(cluster, has_copied):
     else:
         wait_until(lambda: not first_segment.exists())
     wait_until_settled(cluster)
-    limit_disk_capacity(node, 4096 * MEBIBYTE)
+    return node
+
+
+def promote_node_without_slot_wal(cluster, has_copied):
+    """Returns a connection. The primary's disk is not low, but has no space for the slot's WAL."""
+    node = start_spare_without_slot_wal(cluster, has_copied)
+    limit_disk_capacity(node, measure_used_size(node) + 100 * MEBIBYTE)
     promote_node(cluster, node)
-    return connection
+    assert FETCH_MESSAGE not in cluster.get_log_path(node).read_text()
+    return cluster.open_connection()
 
 
 def read_last_ids(stream, count):
@@ -156,6 +164,25 @@ def test_primary_reads_the_wal_that_it_lacks_from_a_peer(create_cluster, monkeyp
         cluster.kill_node("standby")
         connection.execute("INSERT INTO sales VALUES (42)")
         assert read_last_ids(stream, 37) == list(range(6, 43))
+
+
+@pytest.mark.parametrize("has_copied", [True, False])
+def test_node_fetches_the_wal_of_a_slot_once_it_has_space(create_cluster, monkeypatch, has_copied):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(buffer_pool="16MB")
+    node = start_spare_without_slot_wal(cluster, has_copied)
+    limit_disk_capacity(node, 4096 * MEBIBYTE)
+    wait_until(lambda: FETCH_MESSAGE in cluster.get_log_path(node).read_text())
+    kill_and_restart(cluster, "spare")
+    promote_node(cluster, node)
+    # Each of the others loses its disk while the node alone has the WAL.
+    peers = [cluster.find_node("spare"), cluster.find_node("standby")]
+    kill_nodes(cluster, peers)
+    for peer in peers:
+        shutil.rmtree(peer.data_directory)
+    cluster.start_processes()
+    with ChangeStream(cluster.uri) as stream:
+        assert read_last_ids(stream, 41) == list(range(1, 42))
 
 
 def test_slot_is_lost_only_with_the_last_copy_of_its_wal(create_cluster, monkeypatch):

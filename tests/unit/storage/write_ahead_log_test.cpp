@@ -21,6 +21,9 @@ class LogSimulation {
  public:
   explicit LogSimulation(std::uint64_t seed) : random_(seed) {}
 
+  void enable_prepender() { has_prepender_ = true; }
+  [[nodiscard]] std::size_t get_prefix_count() const { return prefix_count_; }
+
   void run_process() {
     StorageProcess process(content_, random_.generate_below(1000000));
     process.tasks.push_back(process.scheduler.start_task([&] {
@@ -29,6 +32,9 @@ class LogSimulation {
       process.log->set_durability_observer(
           [&] { durable_lsn_ = process.log->get_durable_position().lsn; });
       const Task reader = process.scheduler.start_task([&] { run_reader(process); });
+      const Task prepender = process.scheduler.start_task([&] {
+        if (has_prepender_) run_prepender(process);
+      });
       while (!::testing::Test::HasFailure()) run_step(process);
     }));
     process.loop.run_for(Duration(random_.generate_below(60000)));
@@ -115,6 +121,29 @@ class LogSimulation {
     }
   }
 
+  void run_prepender(StorageProcess& process) {
+    while (true) {
+      process.scheduler.sleep_for(Duration(random_.generate_below(10000)));
+      const Lsn base_lsn = process.log->get_base_position().lsn;
+      if (base_lsn == Lsn{}) continue;
+      const Lsn start_lsn = generate_lsn(Lsn{}, get_predecessor(base_lsn));
+      std::string payload;
+      Lsn lsn = start_lsn;
+      prefix_count_ +=
+          process.log->prepend_entries(start_lsn,
+                                       [&]() -> std::optional<WalEntry> {
+                                         const auto entry = find_entry_after(lsn);
+                                         if (entry == model_.end() || random_.generate_bool(0.002))
+                                           return std::nullopt;
+                                         lsn = entry->first.lsn;
+                                         payload = entry->second;
+                                         return WalEntry{entry->first, payload};
+                                       })
+              ? 1
+              : 0;
+    }
+  }
+
   SeededRandom random_;
   std::size_t segment_size_ = std::size_t{16384} << random_.generate_below(6);
   DiskContent content_;
@@ -123,7 +152,24 @@ class LogSimulation {
   Lsn trim_lsn_{};
   std::uint64_t append_count_ = 0;
   std::size_t verified_count_ = 0;
+  bool has_prepender_ = false;
+  std::size_t prefix_count_ = 0;
 };
+
+TEST(WriteAheadLogModelTest, PrependsEntriesBesideAppendsTrimsAndCrashes) {
+  std::size_t prefix_count = 0;
+  for (std::uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    LogSimulation simulation(seed);
+    simulation.enable_prepender();
+    for (int process_index = 0; process_index < 20 && !HasFailure(); ++process_index) {
+      simulation.run_process();
+      simulation.maybe_lose_power();
+    }
+    prefix_count += simulation.get_prefix_count();
+  }
+  EXPECT_GT(prefix_count, 100U);
+}
 
 TEST(WriteAheadLogModelTest, RecoversAPrefixThatHoldsEverySyncedEntry) {
   std::size_t verified_count = 0;
