@@ -17,35 +17,50 @@ namespace {
 using Pausing = StoringSink::Pausing;
 using Purpose = StatementScope::Purpose;
 
-// Covers the role and each other setting that may affect how a statement is bound.
-std::uint64_t hash_binding_settings(const AssignedSettings& settings) {
+bool is_custom_setting(std::string_view name) { return name.find('.') != std::string_view::npos; }
+
+// That includes the role.
+bool may_affect_binding(std::string_view name) {
+  return !is_custom_setting(name) && !name.ends_with("_timeout") && name != "application_name";
+}
+
+std::uint64_t hash_settings(const Session& session, bool (*is_included)(std::string_view name)) {
+  const AssignedSettings& settings = session.settings->assigned;
   SettingMap values = settings.local_values;
   values.insert(settings.session_values.begin(), settings.session_values.end());
   Digest digest;
   for (const auto& [name, value] : values) {
-    if (name.find('.') == std::string::npos && !name.ends_with("_timeout") &&
-        name != "application_name")
-      digest.add_values(name, value);
+    if (is_included(name)) digest.add_values(name, value);
   }
   return digest.get_hash();
 }
 
-// Lets a query that has returned no row start again on the pair that one of its routines needs.
-// There it could not tell the transaction's writes from before its opening from later ones, and it
-// is bound again with the present settings.
+// Lets a query that has returned no row start again, if that changes neither its binding nor its
+// view: it could not tell the transaction's writes from before its opening from later ones.
 void release_unread_portal(SessionEnvironment& environment, Session& session,
                            const std::string& name) {
   const PortalPosition* position = session.portal_positions.find(name);
-  if (!session.distribution || !session.distribution->is_signal(sqlstate::kWrongPair) ||
-      position == nullptr || !position->view || position->query_state.has_started() ||
+  if (position == nullptr || !position->view || position->query_state.has_started() ||
       session.portals.find(name)->is_held ||
-      session.portals.find(name)->settings_hash !=
-          hash_binding_settings(session.settings->assigned) ||
+      session.portals.find(name)->settings_hash != hash_settings(session, may_affect_binding) ||
       BranchCoordinator(environment, session).is_any_prepare_needed())
     return;
   session.set_portal_position(name, {});  // Unpins its snapshot.
   session.erase_portal_position(name);
   session.portals.edit(name).query = {};
+}
+
+// Precedes each fetch. Makes the first one gather its rows again if a custom setting has changed.
+void discard_outdated_rows(SessionEnvironment& environment, Session& session,
+                           const std::string& name) {
+  const Portal* portal = session.portals.find(name);
+  if (portal == nullptr || !portal->custom_settings_hash) return;
+  if (portal->custom_settings_hash != hash_settings(session, is_custom_setting)) {
+    // After a takeover, the summary claims writes until the write thread has been asked.
+    session.handle->call_write_thread([](Interrupts&) {});
+    release_unread_portal(environment, session, name);
+  }
+  session.portals.edit(name).custom_settings_hash.reset();
 }
 
 // Takes up to `max_row_count` rows for FETCH or MOVE, and passes them to `target` if there is one.
@@ -126,6 +141,7 @@ PortalRunner::Result PortalRunner::run_portal(const Portal& portal, const Portal
 
 PortalRunner::Result PortalRunner::advance_portal(const std::string& name, RowConsumer& consumer,
                                                   Purpose purpose) {
+  if (session_.distribution) discard_outdated_rows(environment_, session_, name);
   const Portal& portal = binder_.get_portal(name);
   const PortalPosition* position = session_.portal_positions.find(name);
   if (position != nullptr && position->is_finished() && !position->returns_rows) {
@@ -135,7 +151,9 @@ PortalRunner::Result PortalRunner::advance_portal(const std::string& name, RowCo
     try {
       return run_portal(portal, position, consumer, purpose);
     } catch (const SqlException& exception) {
-      if (exception.get_error().sqlstate == sqlstate::kWrongPair)
+      // One of the query's routines needs another pair.
+      if (exception.get_error().sqlstate == sqlstate::kWrongPair && session_.distribution &&
+          session_.distribution->is_signal(sqlstate::kWrongPair))
         release_unread_portal(environment_, session_, name);
       throw;
     }
@@ -367,8 +385,10 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
     scope->finish_step();
     portal.read_object_ids = description->read_object_ids;
     portal.query = std::move(select.query);
-    if (session_.distribution)
-      portal.settings_hash = hash_binding_settings(session_.settings->assigned);
+    if (session_.distribution) portal.settings_hash = hash_settings(session_, may_affect_binding);
+    if (session_.routing->awaited_calls == AwaitedCalls::kRows &&
+        statement->get_kind() == sql::StatementKind::kReadOnlyQuery)
+      portal.custom_settings_hash = hash_settings(session_, is_custom_setting);
   } else if (scope && source.promised_columns) {
     check_result_columns(source, *environment_.sql.describe_statement(
                                      *statement, source.parameter_types, scope->get_context()));

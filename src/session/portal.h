@@ -38,6 +38,8 @@ struct Portal {
   std::optional<PairIndex> remote_pair;
   // In a distributed database: of the settings with which it was opened before its first row.
   std::optional<std::uint64_t> settings_hash;
+  // Of the custom settings with which other pairs have computed its rows. Reset by its first fetch.
+  std::optional<std::uint64_t> custom_settings_hash;
 };
 
 // Numbers the queries of a session that have written a segment, from 1.

@@ -219,23 +219,39 @@ def test_cursor_that_reads_a_setting_sees_no_later_write(connection):
     assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
 
 
-def test_unread_cursor_that_reads_a_setting_survives_takeovers(create_database):
+@pytest.mark.parametrize("order", ["", "ORDER BY service_id"])
+def test_unread_cursor_that_reads_a_setting_survives_takeovers(create_database, order):
     database = create_database(2)
     with database.open_connection() as connection:
-        declare_cursor(connection, SEAT_QUERY)
+        declare_cursor(connection, f"{SEAT_QUERY} {order}")
         for pair_index in range(2):
             database.cluster.kill_node("primary", pair_index)
         assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the fragments run when the cursor is declared")
-def test_sorted_cursor_filters_by_the_setting_of_its_first_fetch(connection):
-    declare_cursor(connection, f"{SEAT_QUERY} ORDER BY service_id")
-    assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN READ ONLY DEFERRABLE"])
+def test_sorted_cursor_filters_by_the_setting_of_its_first_fetch(database, connection, begin):
+    declare_cursor(connection, f"{SEAT_QUERY} ORDER BY service_id", begin)
+    connection.execute(f"SELECT FROM seats WHERE service_id = {database.keys[1]}")
+    assert query_column(connection, "FETCH 7 FROM numbers") == [2] * 7
+    connection.execute("SET app.seat = 3")
+    assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 53
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the fragments run when the cursor is declared")
 def test_policy_of_a_cursor_reads_the_setting_of_its_first_fetch(connection):
     add_policy(connection, SEAT_CONDITION)
     declare_cursor(connection, "SELECT seat FROM seats")
+    assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
+
+
+def test_sorted_cursor_sees_no_write_after_a_changed_setting(connection):
+    declare_cursor(connection, "SELECT seat FROM seats ORDER BY seat")
+    connection.execute("DELETE FROM seats")
+    assert connection.execute("FETCH ALL FROM numbers").rowcount == SEAT_COUNT
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the fragments run when the cursor is declared")
+def test_sorted_cursor_of_a_writer_filters_by_the_setting_of_its_first_fetch(connection):
+    declare_cursor(connection, f"{SEAT_QUERY} ORDER BY service_id")
+    connection.execute("INSERT INTO stations VALUES ('Bern')")
     assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
