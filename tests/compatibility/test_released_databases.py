@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from distributed_database import make_cluster_options
+from holdfast_tools.cluster import wait_until
 from postgres_tools import query_value
 from released_data import COMPATIBILITY_DIRECTORY, fetch_query_results
 from stored_cluster import open_data_directories
@@ -35,3 +36,10 @@ def test_released_database_is_complete(create_cluster, tmp_path, open_cluster):
         assert row == (12, 120)
         assert query_value(connection, "SELECT count(*) FROM visits") == 12
         assert query_value(connection, "SELECT count(*) FROM refunds") == 1
+
+
+def test_restored_pairs_are_compared(create_cluster, tmp_path):
+    cluster = restore_backups(create_cluster, FIXTURE_DIRECTORY, tmp_path)
+    for pair_index in range(2):
+        paths = [cluster.get_log_path(node) for node in cluster.fetch_pair(pair_index).nodes]
+        wait_until(lambda: any("is equal to the others" in path.read_text() for path in paths))

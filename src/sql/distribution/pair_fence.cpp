@@ -111,6 +111,14 @@ bool was_pair_verified(const VersionStore& versions) {
   return !count || *count + 1 >= versions.get_counter(kAbandonedHistoryCounter).value_or(0);
 }
 
+void note_history_before_recovery(VersionStore& versions, HistoryId history_id) {
+  if (!versions.get_transaction_ids().abandons_history({history_id}) ||
+      versions.get_counter(kVerifiedHistoryCounter))
+    return;
+  versions.set_counter(kVerifiedHistoryCounter,
+                       versions.get_counter(kAbandonedHistoryCounter).value_or(0));
+}
+
 void require_verified_pair(const ExecutionContext& context) {
   DataAccess& access = context.access;
   access.abandon_write_list();

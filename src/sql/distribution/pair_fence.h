@@ -42,6 +42,9 @@ void check_layout(const TableDefinition& table, std::optional<std::uint64_t> sen
 [[nodiscard]] bool is_pair_verified(const VersionStore& versions);
 // Returns whether the pair was verified just before its latest promotion or restore.
 [[nodiscard]] bool was_pair_verified(const VersionStore& versions);
+// Precedes VersionStore::finish_recovery(history_id). If that abandons a history, the pair is then
+// unverified even if its data is that of an earlier release. Never suspends.
+void note_history_before_recovery(VersionStore& versions, HistoryId history_id);
 // Waits for a first verification that is in progress. Throws 55000 if the pair stays unverified.
 void require_verified_pair(const ExecutionContext& context);
 
