@@ -30,6 +30,7 @@ CASES = {
     "range_partitions_of_documents": (DOCUMENTS, "TABLE high"),
     "collation_of_a_constant_case": (COLLATIONS, "SELECT upper(label) FROM labels"),
     "unread_json_surrogate": (r"""SELECT '"\ud800"'::json ->> 0""",),
+    "day_of_the_year": ("SELECT date '2020-002'",),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
     "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),
 }

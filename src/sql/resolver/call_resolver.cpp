@@ -13,6 +13,7 @@
 #include "sql/resolver/coercion.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/expression_resolver.h"
+#include "sql/resolver/polymorphic_domains.h"
 #include "sql/resolver/record_types.h"
 #include "sql/resolver/routine_resolver.h"
 #include "sql/types/range.h"
@@ -316,6 +317,12 @@ class CallResolver {
     const bool has_default = arguments.size() == 3;
     ResolvedList values = {arguments.front()};
     if (has_default) values.push_back(arguments.back());
+    if (const ValueType& value_type = values.front()->type;
+        value_type.domain_id != kNoObject && values.back()->type.id == TypeId::kUnknown) {
+      values.back() = make_domain_cast(
+          coerce_to_parameter(state_, values.back(), value_type.id, value_type.domain_id),
+          value_type.domain_id, values.back()->location);
+    }
     ValueType type = coerce_to_common_type(state_, values, node_.name, location_);
     arguments.front() = values.front();
     if (has_default) arguments.back() = values.back();

@@ -84,7 +84,7 @@ TypeDescriptor describe_type(TypeId type, TypeModifier modifier) {
 
 std::string format_data_type(TypeId type) {
   if (is_array_type(type)) return "ARRAY";
-  return is_user_type(type) ? "USER-DEFINED" : format_type_name(type);
+  return is_user_type(type) || type == TypeId::kCitext ? "USER-DEFINED" : format_type_name(type);
 }
 
 // Returns the schema and the name that `type` has in pg_type.

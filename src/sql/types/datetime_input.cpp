@@ -166,6 +166,20 @@ class DateTimeParser {
     input_.remove_prefix(1);
   }
 
+  // Returns whether `digits`, which precede `input_`, are the year of a date instead of a compact
+  // time with a fraction or an offset.
+  [[nodiscard]] bool starts_date(std::string_view digits) const {
+    if (rules_ != InputRules::kCurrent || digits.data() != trim_field_separators(text_).data())
+      return input_.starts_with('-');
+    std::string_view rest = input_;
+    if (ascii::consume_character(rest, '-'))
+      return ascii::consume_digits(rest).empty() || !rest.empty();
+    if (ascii::consume_character(rest, '/'))
+      return !rest.empty() && (ascii::is_digit(rest.front()) || ascii::is_letter(rest.front()));
+    return ascii::consume_character(rest, '.') && !ascii::consume_digits(rest).empty() &&
+           rest.starts_with('.');
+  }
+
   void parse_digits() {
     const std::string_view digits = ascii::consume_digits(input_);
     const bool is_in_joined_date = rules_ == InputRules::kCurrent && !is_date_complete() &&
@@ -180,7 +194,7 @@ class DateTimeParser {
     }
     const bool is_compact_time = digits.size() == 6 || digits.size() == 4;
     if (is_date_complete() || (type_ == TypeId::kTime && is_compact_time && date_numbers_.empty() &&
-                               !input_.starts_with('-'))) {
+                               !starts_date(digits))) {
       require_syntax(is_compact_time);
       return set_time(convert_digits(digits.substr(0, 2)), convert_digits(digits.substr(2, 2)),
                       digits.size() == 6 ? convert_digits(digits.substr(4)) : 0);
