@@ -85,6 +85,38 @@ def test_abandoned_coordinator_leaves_a_promoted_pair_refused(create_database):
 
 
 @pytest.mark.parametrize("pair_index", [0, 1])
+def test_abandonment_needs_equal_shard_maps(create_database, pair_index):
+    database = create_database(3)
+    cluster, key = database.cluster, database.keys[pair_index]
+    shard, other_number = f"holdfast_key_shard({key})", 2 - pair_index
+    with lose_commits(database, pair_index) as connection:
+        connection.execute(f"SELECT holdfast_move_shards({shard}, {shard}, {other_number})")
+        sell_seat(connection, key, "Ada")
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        kill_nodes(cluster, cluster.fetch_pair(2).nodes)
+        with pytest.raises(errors.ObjectNotInPrerequisiteState, match="different versions"):
+            connection.execute("SELECT holdfast_abandon_pair(3)")
+        connection.execute(f"SELECT holdfast_repair_pair({pair_index + 1}, {other_number})")
+        connection.execute("SELECT holdfast_abandon_pair(3)")
+        query = f"SELECT owner FROM seats WHERE service_id + 0 = {key} AND seat = 1"
+        assert query_column(connection, query) == ["Ada"]
+        assert fetch_owners(connection, [key]) == ["Ada"]
+
+
+def test_write_does_not_spread_an_outdated_copy(create_database):
+    database = create_database(2)
+    database.open_connection().execute("INSERT INTO stations VALUES ('AMS', '2000-01-01')")
+    with lose_commits(database, 0) as connection:
+        connection.execute("UPDATE stations SET opened = NULL")
+    statement = "UPDATE stations SET code = 'BRU'"
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="different rows"):
+        repair_database(database, statement)
+    repair_database(database, "SELECT holdfast_repair_pair(1, 2)", statement)
+    assert database.query_each_pair("SELECT opened IS NULL FROM stations") == [True, True]
+
+
+@pytest.mark.parametrize("pair_index", [0, 1])
 def test_repair_reads_no_table_that_has_another_name_on_one_pair(create_database, pair_index):
     database = create_database(2)
     with database.open_connection() as connection:

@@ -172,7 +172,10 @@ void compare_read_copies(std::span<const TableLock> locks, ExecutionContext& con
   for (const TableLock& lock : locks) {
     const TablePtr table = catalog.find_table(lock.table_id);
     has_distributed_table |= table && table->shard_column != 0;
-    if (table && lock.mode == LockMode::kAccessShare && is_copied_table(*table))
+    if (!table || !is_copied_table(*table)) continue;
+    // A write sends whole rows of this pair's copy to the others.
+    if (lock.mode == LockMode::kAccessShare ||
+        (lock.mode == LockMode::kRowExclusive && !is_pair_verified(context.access)))
       copies.push_back(table);
   }
   if (copies.empty() || (!has_distributed_table && is_pair_verified(context.access))) return;

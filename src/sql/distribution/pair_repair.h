@@ -18,7 +18,8 @@ void run_operation(RepairCopy copy, ExecutionContext& context);
 void run_operation(const RepairedRows& rows, ExecutionContext& context);
 
 // In a repair, a statement must not read an unverified pair's outdated copy of a table. If it may,
-// this makes the other pairs compare each copied table that `locks` shows it only to read.
+// this makes the other pairs compare each copied table that `locks` shows it only to read, or
+// on an unverified pair to write.
 void compare_read_copies(std::span<const TableLock> locks, ExecutionContext& context);
 // Throws 55000 if a table of this pair differs. For the write thread.
 void run_operation(const TableComparison& comparison, ExecutionContext& context);
