@@ -8,4 +8,4 @@
 
 **Fix.** `cluster start --database` had the same race, and now waits until its gateways' caches have the name. Every test that creates a database passes that wait, but none forces the race.
 
-**Still open** for `database create`. The gateway could read etcd before it refuses a name, but then each misspelled login would cost a read. The tests now wait for the name, in `wait_for_database`.
+**Still open** for `database create`. The gateway could read etcd before it refuses a name, but then each misspelled login would cost a read. The tests now wait for the name, in `wait_for_database`. `test_login_waits_for_a_gateway_that_is_behind` shows the bug, and is expected to fail.

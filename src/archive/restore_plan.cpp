@@ -117,6 +117,13 @@ std::set<WallTime> list_named_times(const ArchivedPair& pair, const std::string&
   return times;
 }
 
+// The damage of one pair must not fail the restore of another.
+std::set<WallTime> list_intact_named_times(const ArchivedPair& pair, const std::string& name) try {
+  return list_named_times(pair, name);
+} catch (const DamagedObjectError&) {
+  return {};
+}
+
 bool covers_time(const ArchivedPair& pair, WallTime time) {
   return std::ranges::any_of(pair.timelines, [&](const Timeline& timeline) {
     return std::ranges::any_of(
@@ -130,7 +137,7 @@ bool covers_time(const ArchivedPair& pair, WallTime time) {
 std::optional<WallTime> find_time_of_peers(const std::string& name,
                                            std::span<const ArchivedPair> peers) {
   std::set<WallTime> times;
-  for (const ArchivedPair& peer : peers) times.merge(list_named_times(peer, name));
+  for (const ArchivedPair& peer : peers) times.merge(list_intact_named_times(peer, name));
   return times.size() == 1 ? std::optional(*times.begin()) : std::nullopt;
 }
 
@@ -142,7 +149,7 @@ std::optional<WallTime> find_named_time(const ArchivedPair& pair, const std::str
   // Another pair of the database may have a point that this pair's archive has expired or not
   // reached. One at a time that it covers belongs to another database.
   for (const ArchivedPair& other : peers) {
-    for (const WallTime time : list_named_times(other, name)) {
+    for (const WallTime time : list_intact_named_times(other, name)) {
       if (!times.contains(time) && !covers_time(pair, time)) times.insert(time);
     }
   }
@@ -332,7 +339,7 @@ void check_target_meaning(const ArchivedPair& pair, const RestoreTarget& target)
 
 RestoreTarget resolve_database_target(const ArchivedPair& pair, RestoreTarget target,
                                       std::span<const ArchivedPair> peers) {
-  if (!target.name || !list_named_times(pair, *target.name).empty()) return target;
+  if (!target.name || !list_intact_named_times(pair, *target.name).empty()) return target;
   if (const std::optional<WallTime> time = find_time_of_peers(*target.name, peers)) {
     target.time = std::min(*time, target.time.value_or(*time));
     target.name.reset();

@@ -7,6 +7,7 @@ import tomllib
 import pytest
 from archive_tools import Archive
 from distributed_database import SCHEMA, SEAT_COUNT, fetch_owners, make_cluster_options, sell_seat
+from forced_promotion import lose_pair_commits
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, run_holdfast, wait_until
 from postgres_tools import query_value
 from psycopg import errors
@@ -93,6 +94,56 @@ def test_restore_cancels_an_unfinished_addition(growing_cluster, create_cluster,
     run_command(restored, "pair", "create", "pair3", "--spares=0")
     assert "as pair 4" in change_database(restored, "add-pair", "--pair=pair3")
     check_seats(restored)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the shard map has the pair's former id")
+def test_unfinished_addition_can_be_repeated_after_a_restore(growing_cluster, tmp_path):
+    cluster, archive = growing_cluster, Archive(tmp_path / "archive")
+    for name in "pair1", "pair2":
+        archive.enable_for(cluster, f"--pair={name}")
+    connection = cluster.open_connection(dbname="rail")
+    with connection.transaction():
+        connection.execute("INSERT INTO stations VALUES ('AMS')")
+        options = ["--pair=pair3", "--max-wait=100ms"]
+        change_database(cluster, "add-pair", *options, expected_error="outlasted --max-wait")
+    target_time = query_value(connection, "SELECT holdfast_create_restore_time()")
+    change_database(cluster, "add-pair", "--pair=pair3")
+    cluster.stop_processes()
+    arguments = ["--database=rail", f"--target-time={target_time.isoformat()}"]
+    with archive.run_restored_cluster(arguments=arguments, pairs=3) as restored:
+        assert "as pair 3" in change_database(restored, "add-pair", "--pair=pair3")
+        check_seats(restored)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a pair demands all pairs of its own shard map")
+def test_pair_that_has_lost_a_removal_joins_after_a_restore(
+    create_database, create_cluster, tmp_path
+):
+    source = create_database(3).cluster
+    with lose_pair_commits(source, 1):
+        change_database(source, "drain-pair", "--pair=pair3")
+    paths = [tmp_path / f"pair{number}.backup" for number in (1, 2)]
+    for path in paths:
+        run_command(source, "backup", f"--pair={path.stem}", "--output", path)
+    restored = create_cluster(pairs=2, spares=0, buffer_pool="64MB", backups=paths)
+    arguments = ["create", "--restored", "--pairs", "pair1", "pair2"]
+    change_database(restored, *arguments, expected_error="holdfast_repair_pair(2, 1)")
+
+
+def test_damaged_restore_point_of_another_pair_is_ignored(create_database, tmp_path):
+    database, archive = create_database(2, spares=0), Archive(tmp_path / "archive")
+    for name in "pair1", "pair2":
+        archive.enable_for(database.cluster, f"--pair={name}")
+    connection = database.open_connection()
+    connection.execute("SELECT pg_create_restore_point('unsold')")
+    for key in database.keys:
+        sell_seat(connection, key, "Ada")
+    database.cluster.stop_processes()
+    damaged_path, _ = archive.list_objects("points")
+    damaged_path.write_bytes(damaged_path.read_bytes()[:-1])
+    arguments = ["--database=rail", "--target-name=unsold"]
+    with archive.run_restored_cluster(arguments=arguments, pairs=2) as restored:
+        assert fetch_owners(restored.open_connection(), database.keys) == [None, None]
 
 
 def test_added_pair_shares_the_archive(growing_cluster, tmp_path):
