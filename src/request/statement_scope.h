@@ -167,6 +167,7 @@ class StatementScope final : public sql::SessionServices, public sql::SlotDropSc
   std::string search_path_;
   sql::ExecutionContext context_;
   sql::SnapshotReadSet snapshot_reads_{get_snapshot_phase(session_, /*is_read_only=*/false)};
+  bool is_description_ = false;
   bool is_read_only_query_ = false;
   std::unique_ptr<Settings> changed_settings_;
   std::optional<SequenceValues> changed_sequences_;

@@ -1,9 +1,14 @@
 """A move of shards only delays the statements that meet it."""
 
+import threading
+from concurrent.futures import wait
+from contextlib import suppress
+
 import pytest
 from distributed_database import SEAT_COUNT, sell_seat
 from holdfast_tools.cluster import wait_until
 from postgres_tools import query_value, start_call
+from psycopg import errors
 
 
 def format_move(key, pair_number):
@@ -45,3 +50,31 @@ def test_insert_follows_its_shard_with_its_deferred_trigger(database, connection
         finally:
             mover.execute(format_move(key, 1))
         assert query_value(mover, "SELECT count(*) FROM seats") == SEAT_COUNT + 1
+
+
+@pytest.mark.parametrize("literal_count", [1, 3000])
+def test_query_with_string_literals_finds_its_row_beside_moves(database, literal_count):
+    """Bind analyzes such a statement again. More literals lengthen the time until Execute."""
+    key = database.keys[0]
+    literals = ", ".join(f"'owner{index}'" for index in range(literal_count))
+    query = f"""SELECT FROM seats
+        WHERE service_id = %s AND seat = 1 AND coalesce(owner, 'owner0') IN ({literals})"""
+    is_finished = threading.Event()
+
+    def repeat_query(prepare_threshold):
+        with database.open_connection(prepare_threshold=prepare_threshold) as reader:
+            while not is_finished.is_set():
+                assert reader.execute(query, [key]).rowcount == 1
+
+    readers = [start_call(repeat_query, threshold) for threshold in (None, None, 0, 0)]
+    with database.open_connection() as mover:
+        try:
+            for pair_number in [2, 1] * 60:
+                with suppress(errors.DeadlockDetected):  # A move is the victim of its deadlocks.
+                    mover.execute(format_move(key, pair_number))
+        finally:
+            is_finished.set()
+            wait(readers, timeout=30)
+            mover.execute(format_move(key, 1))
+    for reader in readers:
+        reader.result(timeout=0)

@@ -100,6 +100,12 @@ void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_v
   restarted_counter_ids.clear();
 }
 
+void DistributionContext::end_description() {
+  if (has_operations() || has_thrown_signal()) return;  // The session sends those by these maps.
+  has_step_map_ = false;
+  pair_list_map_.reset();
+}
+
 std::vector<PairIndex> DistributionContext::list_other_pairs() const {
   if (!pair_list_map_) return {};
   std::vector<PairIndex> pairs = pair_list_map_->list_active_pairs();

@@ -87,6 +87,9 @@ class DistributionContext final : public IdSource {
 
   // `is_redirected`: another pair has sent the step here. Some pair has `min_map_version`.
   void start_step(bool is_redirected, std::uint64_t min_map_version);
+  // Follows each description of a statement. The execution in the same step has another snapshot or
+  // takes locks, and so must read the map itself.
+  void end_description();
   void become_participant() { role_ = Role::kParticipant; }
   [[nodiscard]] bool is_redirected() const { return is_redirected_; }
   // Returns whether `state` is that of throw_signal(). A routine can raise the same codes.
