@@ -22,18 +22,18 @@ BoundAnnouncer::BoundAnnouncer(TransactionManager& transactions, const EngineOpt
       batch_requested_(transactions.scheduler),
       batch_task_(transactions.scheduler.start_task([this] { send_batches(); })),
       repetition_task_(transactions.scheduler.start_task([this] { repeat_missed_bounds(); })) {
-  transactions.announce_sequence_bound = [this](TreeId sequence_id, std::int64_t bound,
+  transactions.announce_sequence_bound = [this](TreeId counter_id, std::int64_t bound,
                                                 Interrupts& interrupts) {
     // The wait may outlast this object.
     Scheduler& scheduler = transactions_.scheduler;
     const std::shared_ptr<Batch> batch = next_batch_;
-    batch->bounds.try_emplace(sequence_id, bound);
+    batch->bounds.try_emplace(counter_id, bound);
     batch_requested_.notify_all();
     while (!batch->has_ended) {
       scheduler.sleep_for(kPollInterval);
       interrupts.throw_if_raised();
     }
-    return batch->bounds.at(sequence_id);
+    return batch->bounds.at(counter_id);
   };
 }
 
@@ -60,10 +60,9 @@ void BoundAnnouncer::repeat_missed_bounds() {
   {
     Interrupts interrupts(transactions_.scheduler);
     DataAccess access(transactions_, SessionId{}, interrupts);
-    const sql::SequenceBounds bounds = sql::list_sequence_bounds(access);
-    for (const PairIndex pair : list_other_pairs()) {
-      for (const auto& [id, bound] : bounds) missed_ids_by_pair_[pair].insert(id);
-    }
+    const std::vector<TreeId> counter_ids = sql::list_bound_counter_ids(access);
+    for (const PairIndex pair : list_other_pairs())
+      missed_ids_by_pair_[pair].insert(counter_ids.begin(), counter_ids.end());
   }
   while (true) {
     // During the delay, the sessions that have requested these bounds store them.

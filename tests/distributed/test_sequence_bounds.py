@@ -38,6 +38,28 @@ def test_promoted_pair_continues_after_its_lost_values(create_database):
             assert 0 <= skipped_count <= abs(values[name]) / 4 and remainder == 0, name
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER SEQUENCE numbers RESTART",
+        "ALTER SEQUENCE numbers RESTART 1000000",
+        "TRUNCATE tickets RESTART IDENTITY",
+        "ALTER SEQUENCE numbers MAXVALUE 9999999; SELECT setval('numbers', 5)",
+    ],
+    ids=["backwards", "forwards", "truncate", "setval"],
+)
+def test_rolled_back_restart_keeps_the_bound(create_database, statement):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute("CREATE TABLE tickets (id int)")
+        connection.execute("CREATE SEQUENCE numbers OWNED BY tickets.id")
+    with lose_commits(database, 1) as connection:
+        value = draw_last_value(connection, database.keys[1], DRAW_COUNT)
+        connection.execute(f"BEGIN; {statement}; ROLLBACK")
+    with database.open_connection() as connection:
+        assert value <= query_value(connection, "SELECT last_value FROM numbers") <= 1.25 * value
+
+
 def test_promotion_of_all_pairs_repeats_no_value_that_a_row_has(create_database):
     """The second pair loses the call of nextval, and the first only later commits."""
     database = create_database(2)

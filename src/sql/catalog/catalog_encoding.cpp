@@ -256,6 +256,7 @@ constexpr std::tuple kNumberedFields<SequenceDefinition>{
     Field{15, &SequenceDefinition::is_identity},
     Field{16, &SequenceDefinition::cache_size},
     Field{17, &SequenceDefinition::comment},
+    Field{18, &SequenceDefinition::bound_counter_id},
 };
 
 template <>

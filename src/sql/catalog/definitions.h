@@ -362,6 +362,7 @@ struct SequenceDefinition {
   bool is_identity = false;     // Part of an identity column, and so not droppable by itself.
   std::int64_t cache_size = 1;  // Has no effect: values are consecutive, which any size permits.
   std::string comment;
+  TreeId bound_counter_id{};  // See sequence_bounds.h. Zero: `id`.
 };
 
 using StoredDefinition = std::variant<TableDefinition, SequenceDefinition>;

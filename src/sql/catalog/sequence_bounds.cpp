@@ -18,6 +18,14 @@ VersionStore& get_versions(DataAccess& access) {
   return access.get_manager().versions;
 }
 
+TreeId get_bound_counter_id(const SequenceDefinition& sequence) {
+  return sequence.bound_counter_id != kNoObject ? sequence.bound_counter_id : sequence.id;
+}
+
+std::optional<std::int64_t> find_bound(const SequenceDefinition& sequence, DataAccess& access) {
+  return get_versions(access).get_counter(get_bound_counter_id(sequence));
+}
+
 // Returns the number of whole increments from `first_value` to `last_value`, which may be negative.
 __int128_t count_steps(const SequenceDefinition& sequence, std::int64_t first_value,
                        std::int64_t last_value) {
@@ -41,8 +49,9 @@ bool is_within_bound(const SequenceDefinition& sequence, std::int64_t value,
 bool store_further_bound(const SequenceDefinition& sequence, std::int64_t bound,
                          DataAccess& access) {
   VersionStore& versions = get_versions(access);
-  if (is_within_bound(sequence, bound, versions.get_counter(sequence.id))) return false;
-  versions.set_counter(sequence.id, bound);
+  if (is_within_bound(sequence, bound, versions.get_counter(get_bound_counter_id(sequence))))
+    return false;
+  versions.set_counter(get_bound_counter_id(sequence), bound);
   return true;
 }
 
@@ -65,41 +74,69 @@ void extend_sequence_bound(const SequenceDefinition& sequence, std::int64_t valu
   const VersionStore& versions =
       link != nullptr ? link->get_manager().versions : get_versions(access);
   if (is_within_bound(sequence, value, compute_bound(sequence, sequence.start))) return;
-  while (!is_within_bound(sequence, value, versions.get_counter(sequence.id))) {
+  while (!is_within_bound(sequence, value, versions.get_counter(get_bound_counter_id(sequence)))) {
     access.abandon_write_list();
     access.assert_write_thread();
     std::int64_t bound = compute_bound(sequence, value);
     if (const auto announce_bound = access.get_manager().announce_sequence_bound)
-      bound = announce_bound(sequence.id, bound, access.get_interrupts());
+      bound = announce_bound(get_bound_counter_id(sequence), bound, access.get_interrupts());
     store_further_bound(sequence, bound, access);
   }
 }
 
+void replace_bound_counter(SequenceDefinition& sequence, DataAccess& access) {
+  const TreeId counter_id = access.get_writer().allocate_id();
+  access.get_writer().set_counter(counter_id, find_bound(sequence, access));
+  // The sequence's own id is dropped with the sequence.
+  if (sequence.bound_counter_id != kNoObject)
+    access.get_writer().drop_id(sequence.bound_counter_id);
+  sequence.bound_counter_id = counter_id;
+}
+
 void reset_sequence_bound(const SequenceDefinition& sequence, std::int64_t value,
                           DataAccess& access) {
-  access.get_writer().set_counter(sequence.id, compute_bound(sequence, value));
+  access.get_writer().set_counter(get_bound_counter_id(sequence), compute_bound(sequence, value));
 }
 
 SequenceBounds list_sequence_bounds(DataAccess& access) {
   SequenceBounds bounds;
   for (const SequencePtr& sequence : CatalogReader(access, ReadMode::kLatest).list_sequences()) {
-    if (const std::optional<std::int64_t> bound = get_versions(access).get_counter(sequence->id))
+    if (const std::optional<std::int64_t> bound = find_bound(*sequence, access))
       bounds[sequence->id] = *bound;
   }
   return bounds;
 }
 
+std::vector<TreeId> list_bound_counter_ids(DataAccess& access) {
+  std::vector<TreeId> counter_ids;
+  for (const SequencePtr& sequence : CatalogReader(access, ReadMode::kLatest).list_sequences()) {
+    if (find_bound(*sequence, access)) counter_ids.push_back(get_bound_counter_id(*sequence));
+  }
+  return counter_ids;
+}
+
 bool store_sequence_bounds(const SequenceBounds& bounds, DataAccess& access) {
   CatalogReader catalog(access, ReadMode::kLatest);
-  bool has_all_sequences = true;
-  for (const auto& [id, bound] : bounds) {
-    const SequencePtr sequence = catalog.find_sequence(id);
-    has_all_sequences &= sequence != nullptr;
+  const auto store_bound = [&](const SequenceDefinition& sequence) {
+    const auto entry = bounds.find(get_bound_counter_id(sequence));
     // The commit makes the counter durable.
-    if (sequence && store_further_bound(*sequence, bound, access))
+    if (entry != bounds.end() && store_further_bound(sequence, entry->second, access))
       access.get_writer().open_write_set();
+  };
+  std::size_t found_count = 0;
+  for (const auto& [id, bound] : bounds) {
+    if (const SequencePtr sequence = catalog.find_sequence(id)) {
+      store_bound(*sequence);
+      ++found_count;
+    }
   }
-  return has_all_sequences;
+  if (found_count == bounds.size()) return true;
+  for (const SequencePtr& sequence : catalog.list_sequences()) {
+    if (!bounds.contains(sequence->bound_counter_id)) continue;
+    store_bound(*sequence);
+    ++found_count;
+  }
+  return found_count == bounds.size();
 }
 
 void skip_to_sequence_bounds(const SequenceBounds& bounds, DataAccess& access) {
@@ -108,7 +145,7 @@ void skip_to_sequence_bounds(const SequenceBounds& bounds, DataAccess& access) {
     if (const auto entry = bounds.find(sequence->id); entry != bounds.end())
       store_further_bound(*sequence, entry->second, access);
     skip_to_bound(*sequence, compute_bound(*sequence, sequence->start), access);
-    if (const std::optional<std::int64_t> bound = get_versions(access).get_counter(sequence->id))
+    if (const std::optional<std::int64_t> bound = find_bound(*sequence, access))
       skip_to_bound(*sequence, *bound, access);
     access.check_interrupts();
   }

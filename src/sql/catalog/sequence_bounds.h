@@ -5,11 +5,13 @@
 // a pair announces a further bound to the others before it uses that. A pair that has lost commits
 // continues after the furthest bound of any pair.
 //
-// The bound is the counter with the sequence's own id. The first values need none, because the
-// definition implies a bound.
+// The bound is a counter, at first that with the sequence's own id. DDL that replaces the counters
+// of the position also replaces this one, so that a rollback restores both. The first values need
+// no bound, because the definition implies one.
 
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "sql/catalog/definitions.h"
 #include "txn/data_access.h"
@@ -24,15 +26,18 @@ void extend_sequence_bound(const SequenceDefinition& sequence, std::int64_t valu
 
 // The remaining functions are for the write thread, and may suspend.
 
+// Copies the bound to a new counter, which a rollback discards.
+void replace_bound_counter(SequenceDefinition& sequence, DataAccess& access);
 // For a statement with which every pair moves the sequence to `value`, possibly backwards.
 void reset_sequence_bound(const SequenceDefinition& sequence, std::int64_t value,
                           DataAccess& access);
-// Returns the stored bounds of the committed sequences.
+// Returns the stored bounds of the committed sequences, by the ids of the sequences.
 SequenceBounds list_sequence_bounds(DataAccess& access);
-// Stores those of another pair's `bounds` that are further than this pair's. Returns whether this
-// pair has all of their sequences.
+std::vector<TreeId> list_bound_counter_ids(DataAccess& access);
+// Stores those of another pair's `bounds` that are further than this pair's. The keys are the ids
+// of their counters. Returns whether the committed sequences of this pair have all of those.
 bool store_sequence_bounds(const SequenceBounds& bounds, DataAccess& access);
-// Advances each sequence to its bound, and to that in `bounds`.
+// Advances each sequence to its bound, and to that in `bounds`, from list_sequence_bounds().
 void skip_to_sequence_bounds(const SequenceBounds& bounds, DataAccess& access);
 
 }  // namespace holdfast::sql

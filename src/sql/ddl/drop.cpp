@@ -85,6 +85,8 @@ class ObjectDropper {
     editor_.get_access().get_writer().drop_id(sequence.counter_id);
     editor_.get_access().get_writer().drop_id(sequence.pending_counter_id);
     // See catalog/sequence_bounds.h.
+    if (sequence.bound_counter_id != kNoObject)
+      editor_.get_access().get_writer().drop_id(sequence.bound_counter_id);
     if (editor_.get_context().distribution != nullptr)
       editor_.get_access().get_writer().drop_id(id);
   }

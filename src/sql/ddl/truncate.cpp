@@ -69,6 +69,7 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
       restart_sequence(editor.get_access(), sequence, sequence.start);
       if (DistributionContext* distribution = editor.get_context().distribution) {
         distribution->restarted_counter_ids.push_back(sequence.counter_id);
+        replace_bound_counter(sequence, editor.get_access());
         reset_sequence_bound(sequence, sequence.start, editor.get_access());
       }
     }
