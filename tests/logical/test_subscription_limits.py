@@ -162,3 +162,17 @@ def test_trigger_of_a_bulk_insert_sees_exactly_the_earlier_rows(
     link.subscribe_to_all()
     link.publisher.execute("INSERT INTO items SELECT generate_series(1, 3000)")
     check_applied(link, "id = 3000")
+
+
+def test_operator_in_a_default_sees_the_earlier_rows(link):
+    link.execute_on_both("CREATE TABLE items (id int PRIMARY KEY)")
+    link.subscriber.execute(
+        """CREATE FUNCTION get_last_id(int, int) RETURNS int STABLE LANGUAGE sql
+               AS 'SELECT max(id) FROM public.items';
+           CREATE OPERATOR ## (LEFTARG = int, RIGHTARG = int, FUNCTION = get_last_id);
+           ALTER TABLE items ADD previous_id int DEFAULT (0 ## 0)"""
+    )
+    link.subscribe_to_all()
+    link.publisher.execute("INSERT INTO items SELECT generate_series(1, 1100)")
+    check_applied(link, "id = 1100")
+    assert query_column(link.subscriber, "SELECT id FROM items WHERE previous_id <> id - 1") == []

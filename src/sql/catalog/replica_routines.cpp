@@ -44,7 +44,10 @@ void visit_calls(const TableDefinition& table, CatalogReader& catalog, CallVisit
 
 // Returns the events of `call` whose changes may share a statement.
 std::uint8_t get_batchable_events(const RoutineCall& call, CatalogReader& catalog) {
-  const RoutinePtr routine = find_routine(call.routine_id, catalog);
+  RoutinePtr routine = find_routine(call.routine_id, catalog);
+  // An operator has the volatility of its function.
+  if (routine && routine->kind == RoutineKind::kOperator)
+    routine = find_routine(routine->function_id, catalog);
   if (!routine) return 0;
   if (call.trigger == nullptr)
     return routine->volatility == Volatility::kImmutable ? call.events : 0;
