@@ -135,6 +135,18 @@ def test_drop_continues_after_a_takeover(cluster, link, postgres_uri):
     assert query_column(link.publisher, LIST_SLOTS) == []
 
 
+def test_drop_of_a_closing_session_continues_after_a_takeover(cluster, link, postgres_uri):
+    session_id = link.subscriber.info.backend_pid
+    with pause_drop_after_commit(cluster, link, postgres_uri):
+        administrator = cluster.open_connection()
+        administrator.execute(f"SELECT pg_terminate_backend({session_id})")
+        administrator.execute("INSERT INTO sales VALUES (1)")  # The standby now has the closure.
+        kill_and_restart(cluster, "primary")
+    wait_until(lambda: query_column(link.publisher, LIST_SLOTS) == [])
+    sessions = f"SELECT pid FROM pg_stat_activity WHERE pid = {session_id}"
+    wait_until(lambda: query_column(administrator, sessions) == [])
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
