@@ -13,8 +13,6 @@ namespace {
 
 // A statement cannot be cancelled during this wait.
 constexpr Duration kMaxReadTime = std::chrono::seconds(5);
-// A new primary assumes for this long that a node which it has never heard has the WAL.
-constexpr Duration kUnknownPeerTimeout = std::chrono::minutes(5);
 
 }  // namespace
 
@@ -117,9 +115,9 @@ bool RemoteLog::has_entries_after(const LogDescription& peer_log, Lsn lsn) const
 
 bool RemoteLog::may_have_entries_after(Lsn lsn) const {
   return std::ranges::any_of(context_.list_peer_logs(), [&](const PeerLogStatus& peer) {
-    if (peer.log != nullptr && peer.log->condition != DataCondition::kClosed)
-      return has_entries_after(*peer.log, lsn);
-    return peer.is_live || context_.loop.get_time() - creation_time_ < kUnknownPeerTimeout;
+    // A node whose WAL is unknown counts until it returns or is no longer a voter.
+    return peer.log == nullptr || peer.log->condition == DataCondition::kClosed ||
+           has_entries_after(*peer.log, lsn);
   });
 }
 

@@ -21,7 +21,6 @@ class RemoteLog final : public PeerLog {
 
   NodeContext& context_;
   const LocalLog& log_;
-  TimePoint creation_time_ = context_.loop.get_time();
 };
 
 }  // namespace holdfast
