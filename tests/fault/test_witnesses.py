@@ -350,8 +350,11 @@ def test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_at_the_sn
         assert status["needs_operator"], status["activity"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="four of five voters suffice for a recovery")
-def test_members_on_old_disks_wait_for_the_only_arbiter_that_ran_after_the_snapshots(cluster):
+def lose_commit_that_one_arbiter_saw(cluster):
+    """Commit sales 1 and 2, and return the members to snapshots from between them.
+
+    Return the members and the voters that stopped at the snapshots, and the remaining arbiter.
+    """
     cluster.restart_with_node_options(progress_interval="60m")
     *members, spare = find_nodes(cluster)
     last_arbiter, *other_arbiters = cluster.list_arbiters()
@@ -368,11 +371,27 @@ def test_members_on_old_disks_wait_for_the_only_arbiter_that_ran_after_the_snaps
     cluster.kill_gateway()
     power_off(cluster, [*members, last_arbiter])
     restore_snapshots(cluster)
+    return members + other_voters, last_arbiter
 
-    with run_nodes(cluster, members + other_voters):
+
+@pytest.mark.xfail(raises=AssertionError, reason="the disks are as after a power failure of all")
+def test_members_on_old_disks_wait_for_the_only_arbiter_that_ran_after_the_snapshots(cluster):
+    nodes, _ = lose_commit_that_one_arbiter_saw(cluster)
+    with run_nodes(cluster, nodes):
         with suppress(TimeoutError):
-            wait_for_activity(members[0], "serving", "mirroring")
+            wait_for_activity(nodes[0], "serving", "mirroring")
             raise AssertionError("the pair has resumed without its last commit")
+
+
+def test_only_arbiter_that_ran_after_the_snapshots_stops_the_pair_when_it_returns(cluster):
+    nodes, last_arbiter = lose_commit_that_one_arbiter_saw(cluster)
+    with run_nodes(cluster, nodes):
+        wait_for_activity(nodes[0], "serving", "mirroring")
+        time.sleep(3)  # The new epoch has a generation of its own.
+        with run_nodes(cluster, [last_arbiter]):
+            status = wait_for_activity(nodes[0], f"which voter {last_arbiter.name} has seen")
+            assert status["needs_operator"]
+            assert "ARE LOST" in wait_for_promotion(cluster).stdout
 
 
 def test_late_spare_keeps_the_last_copy_after_a_wrong_confirmation(cluster):
