@@ -19,6 +19,9 @@ constexpr Duration kStartupStepInterval = 100ms;
 constexpr Duration kStartupDuration = 5s;
 // A node that has more WAL than the primary gets this long to continue a chain.
 constexpr Duration kGapDelay = 3s;
+// A working archive stays below this lag, and so causes no write to the data directory.
+constexpr Duration kMinStoredLag = 3s;
+constexpr Duration kLagStoreInterval = 1s;
 constexpr std::size_t kMaxSampleCount = 100'000;
 constexpr std::size_t kMinPartSize = std::size_t{8} << 20;
 // A restore replays at most this much log, or as much as its base holds.
@@ -70,6 +73,7 @@ void Archiver::set_input(std::optional<ArchiverInput> input) {
     unrestorable_time_.reset();
     chain_time_.reset();
     complete_time_.reset();
+    if (input) restore_lag(*input);
   }
   input_ = std::move(input);
   if (!statistics_.start_time) statistics_.start_time = get_wall_time();
@@ -77,6 +81,36 @@ void Archiver::set_input(std::optional<ArchiverInput> input) {
     unarchived_samples_.push_back({input_->published_position.lsn, Clock::now(),
                                    input_->role == Role::kPrimary || input_->record.is_replica()});
   }
+}
+
+void Archiver::restore_lag(const ArchiverInput& input) {
+  const Configuration& record = input.record;
+  if (!lag_origin_ || lag_origin_->url != record.archive->location.url ||
+      lag_origin_->data_id != record.data_id || lag_origin_->forced_epoch != record.forced_epoch)
+    return;
+  const Duration lag = std::max(get_wall_time() - lag_origin_->time, Duration{});
+  unarchived_samples_.push_back({lag_origin_->lsn, Clock::now() - lag, /*has_all_commits=*/false});
+}
+
+Duration Archiver::store_lag() {
+  std::unique_lock lock(mutex_);
+  if (!input_) return kLagStoreInterval;
+  std::optional<LagOrigin> origin;
+  if (!unarchived_samples_.empty()) {
+    const PublicationSample& sample = unarchived_samples_.front();
+    const Configuration& record = input_->record;
+    if (const auto lag = std::chrono::floor<Duration>(Clock::now() - sample.time);
+        lag >= kMinStoredLag) {
+      origin = LagOrigin{record.archive->location.url, record.data_id, record.forced_epoch,
+                         sample.lsn, get_wall_time() - lag};
+    }
+  }
+  if (origin.has_value() == lag_origin_.has_value() && (!origin || origin->lsn == lag_origin_->lsn))
+    return kLagStoreInterval;
+  lag_origin_ = origin;
+  lock.unlock();
+  write_lag_file(lag_path_, origin);
+  return kLagStoreInterval;
 }
 
 Duration Archiver::get_log_lag() const {

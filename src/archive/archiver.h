@@ -9,6 +9,7 @@
 #include <string>
 
 #include "archive/base_check.h"
+#include "archive/lag_file.h"
 #include "archive/timeline.h"
 #include "coordination/periodic_thread.h"
 #include "failover/admin_messages.h"
@@ -46,9 +47,9 @@ LogHeader make_next_header(LogHeader header, const LogPiece& piece, const std::s
 // the last log object continues without delay, and takes the bases.
 class Archiver {
  public:
-  // Each thread calls `create_sender` once.
-  explicit Archiver(std::function<RequestSender()> create_sender)
-      : create_sender_(std::move(create_sender)) {}
+  // Each thread calls `create_sender` once. The file `lag_path` carries the lag over a restart.
+  Archiver(std::function<RequestSender()> create_sender, std::filesystem::path lag_path)
+      : create_sender_(std::move(create_sender)), lag_path_(std::move(lag_path)) {}
   // Waits for the file operations in progress.
   ~Archiver() { stop_source_.request_stop(); }
 
@@ -94,15 +95,20 @@ class Archiver {
   // Returns the header of the newest base of `head`'s chain, unless it or its log has lost objects.
   std::optional<BaseHeader> find_intact_base(const Timeline& timeline, const LogHeader& head,
                                              bool checks_objects);
+  // Makes `lag_origin_` the first sample, if it belongs to `input`. Requires `mutex_`.
+  void restore_lag(const ArchiverInput& input);
+  Duration store_lag();
   void set_restorable(bool is_restorable);
   [[nodiscard]] Duration get_log_lag() const;
   void write_base(const Step& step, const LogHeader& head);
   void publish_progress(bool is_writer);
 
   std::function<RequestSender()> create_sender_;
+  std::filesystem::path lag_path_;
   std::stop_source stop_source_;
 
-  mutable std::mutex mutex_;  // Guards the next eight.
+  mutable std::mutex mutex_;                                        // Guards the next nine.
+  std::optional<LagOrigin> lag_origin_ = read_lag_file(lag_path_);  // As in that file.
   std::optional<ArchiverInput> input_;
   ArchiverStatistics statistics_;
   std::deque<PublicationSample> unarchived_samples_;
@@ -139,6 +145,8 @@ class Archiver {
   PeriodicThread log_thread_{
       "archive-log",
       [this] { return run_step(log_worker_, &Archiver::continue_log, std::chrono::seconds(1)); }};
+  // The other two threads may be blocked in the archive.
+  PeriodicThread lag_thread_{"archive-lag", [this] { return store_lag(); }};
 };
 
 }  // namespace holdfast::archive

@@ -103,6 +103,26 @@ def test_restarted_members_do_not_hide_the_lag(cluster, archive):
     assert archive.restore_sales() == [0, 1, 2, 3]
 
 
+def test_lag_continues_after_a_restart(cluster, archive):
+    def list_lags():
+        return [node.fetch_status()["archive"]["lag_s"] for node in find_nodes(cluster)]
+
+    def list_lag_files():
+        return list(cluster.directory.glob("data/*/cache/archive-lag"))
+
+    hidden_directory = archive.directory.rename(archive.directory.with_name("hidden"))
+    commit_sale(cluster, 3)
+    wait_until(lambda: min(list_lags()) > 5 and len(list_lag_files()) == 3)
+    sample_time = time.monotonic()
+    kill_nodes(cluster, find_nodes(cluster))
+    cluster.start_processes()
+    wait_until(lambda: all(list_lags()))
+    expected_lag = 4 + time.monotonic() - sample_time
+    assert min(list_lags()) > expected_lag
+    hidden_directory.rename(archive.directory)
+    wait_until(lambda: max(list_lags()) < 3 and not list_lag_files())
+
+
 def test_forced_command_names_the_commits_that_it_gives_up(cluster, archive):
     archive.directory.rename(archive.directory.with_name("hidden"))
     commit_sale(cluster, 3)
