@@ -134,6 +134,22 @@ void join_pairs(const AdminOptions& options, const FleetDirectory& directory,
   }
 }
 
+void check_equal_session_defaults(const AdminOptions& options, const FleetDirectory& directory,
+                                  const DatabaseCreation& creation,
+                                  const std::vector<PairId>& pair_ids) {
+  std::string first_defaults;
+  for (const PairId pair_id : pair_ids) {
+    AdminSession session(options, directory, pair_id);
+    log_in_to_database(session, creation.user, creation.password);
+    const std::string defaults = session.run_query(kSessionDefaultsQuery);
+    if (pair_id == pair_ids.front()) first_defaults = defaults;
+    if (defaults == first_defaults) continue;
+    throw std::runtime_error(
+        fmt::format("the default settings of roles differ on {} and {}; see pg_db_role_setting",
+                    directory.pairs.at(pair_ids.front()).name, directory.pairs.at(pair_id).name));
+  }
+}
+
 void list_databases(const AdminOptions& options) {
   FleetClient fleet = create_fleet_client(options);
   const FleetDirectory& directory = fleet.fetch_directory();
@@ -201,6 +217,7 @@ void create_database(const AdminOptions& options, const DatabaseCreation& creati
     check_name_is_free(directory, creation.name);
   // Joining is final, so no pair does unless all can.
   join_pairs(options, directory, creation, pair_ids, "ROLLBACK");
+  if (!creation.is_restored) check_equal_session_defaults(options, directory, creation, pair_ids);
   join_pairs(options, directory, creation, pair_ids, "COMMIT");
   fleet.update_directory([&](FleetDirectory& latest_directory) {
     if (!is_listed(latest_directory, creation.name, pair_ids))

@@ -26,6 +26,10 @@ class AdminSession;
 void log_in_to_database(AdminSession& session, const std::string& user, const SecretRing& password);
 ShardMap fetch_shard_map(AdminSession& session);
 
+// Returns the default settings of roles, or an empty string, in a form that is equal on all pairs.
+inline constexpr const char* kSessionDefaultsQuery =
+    "SELECT string_agg(concat_ws(' ', setdatabase <> 0, setrole, setconfig), ' ' "
+    "ORDER BY setdatabase, setrole) FROM pg_catalog.pg_db_role_setting";
 // Throws std::runtime_error if the pair has another site. Returns its record.
 Configuration check_has_no_site(const AdminOptions& options, FleetClient& fleet, PairId pair_id);
 

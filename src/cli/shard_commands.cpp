@@ -81,6 +81,7 @@ class ShardAdministrator {
     if (pair_ids.back() != pair_id) {
       pair_ids.push_back(pair_id);
       join_pair(pair_ids, std::string(kSigningKeySize, 'x'), "ROLLBACK");
+      check_session_defaults(pair_id);
     }
     if (!has_archive) share_archive(pair_id);
     const std::string key = run_query(
@@ -266,6 +267,17 @@ class ShardAdministrator {
       std::fflush(stdout);
       rest.first = static_cast<ShardNumber>(last_shard + 1);
     }
+  }
+
+  // The database's default settings replace those of an added pair.
+  void check_session_defaults(PairId pair_id) {
+    AdminSession session(admin_options_, fleet_.get_directory(), pair_id);
+    log_in(session);
+    const std::string defaults = session.run_query(kSessionDefaultsQuery);
+    if (defaults.empty() || defaults == run_query(kSessionDefaultsQuery)) return;
+    throw std::runtime_error(fmt::format(
+        "the default settings of roles on {} differ from the database's; see pg_db_role_setting",
+        options_.pair_name));
   }
 
   // Runs the transaction of the last pair, and ends it with `end_statement`.

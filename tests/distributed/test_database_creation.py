@@ -1,6 +1,6 @@
 """Only a pair that is as it was created joins a database."""
 
-import pytest
+from postgres_tools import query_value
 from recovery_tools import run_command
 
 # The statement, the reason for the refusal, and the statement that ends it, if any.
@@ -33,10 +33,20 @@ def test_pair_with_state_of_its_own_cannot_join(create_cluster):
     run_command(cluster, *add_pair, "--pair=pair3", expected_error="default settings")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a joining pair may have no changed definition")
 def test_pairs_with_equal_default_settings_can_join(create_cluster):
-    cluster = create_cluster(pairs=2, spares=0, buffer_pool="64MB")
-    for pair_index in range(2):
-        cluster.open_connection(pair_index).execute("ALTER ROLE ALL SET lock_timeout = '10s'")
+    cluster = create_cluster(pairs=3, spares=0, buffer_pool="64MB")
     password_option = f"--password-file={cluster.directory / 'secrets/password'}"
-    run_command(cluster, "database", "create", "rail", password_option, "--pairs", "pair1", "pair2")
+    create = ["database", "create", "rail", password_option, "--pairs", "pair1", "pair2"]
+    statement = """ALTER ROLE ALL SET lock_timeout = '10s';
+        ALTER ROLE CURRENT_USER SET work_mem = '8MB'"""
+    cluster.open_connection(0).execute(statement)
+    run_command(cluster, *create, expected_error="default settings of roles differ")
+    for pair_index in 1, 2:
+        cluster.open_connection(pair_index).execute(statement)
+    run_command(cluster, *create)
+    run_command(cluster, *create)
+    run_command(cluster, "database", "add-pair", "rail", password_option, "--pair=pair3")
+    for pair_index in range(3):
+        connection = cluster.open_connection(pair_index)
+        assert query_value(connection, "SHOW lock_timeout") == "10s"
+        assert query_value(connection, "SHOW work_mem") == "8MB"

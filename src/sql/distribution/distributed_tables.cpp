@@ -7,6 +7,7 @@
 #include "distributed/message_signer.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/role_defaults.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/ddl/used_objects.h"
 #include "sql/distribution/map_changes.h"
@@ -134,7 +135,7 @@ std::optional<std::string> find_shard_key_name(std::int64_t oid, const CallConte
 }
 
 // A distributed database has no statement that would end a slot or a prepared transaction, and its
-// pairs must start with equal catalogs.
+// pairs must start with equal catalogs. The caller compares their default settings.
 void check_pair_is_unused(DataAccess& access) {
   access.assert_write_thread();
   const VersionStore& versions = access.get_manager().versions;
@@ -146,8 +147,16 @@ void check_pair_is_unused(DataAccess& access) {
     if (slot.state != SlotState::kDropped)
       throw_cannot_join(fmt::format("it has the replication slot \"{}\"", name));
   }
-  if (const ObjectHashes hashes = hash_shared_state(access); !hashes.empty())
+  ObjectHashes hashes = hash_shared_state(access);
+  hashes.erase(kSessionDefaultsDescription);
+  if (!hashes.empty())
     throw_cannot_join(fmt::format("a statement has changed {} on it", hashes.begin()->first));
+}
+
+// The activation of an added pair copies the database's catalog, but erases no entry.
+void erase_session_defaults(DataAccess& access) {
+  for (const SessionDefaults& defaults : list_session_defaults(access, ReadMode::kLatest))
+    access.get_writer().erase_entry(kCatalogTree, make_defaults_key(defaults));
 }
 
 // Arguments: the database name, its pair ids, this pair's number from 1, the signing key, which
@@ -210,6 +219,7 @@ Value join_database(Arguments arguments, const CallContext& call) {
     }
     if (is_restored) throw_cannot_join("its data is not that of a distributed database");
     check_pair_is_unused(access);
+    if (is_added) erase_session_defaults(access);
     if (key.empty()) {
       membership.member.signing_key.resize(kSigningKeySize);
       context.random.fill_bytes(std::as_writable_bytes(std::span(membership.member.signing_key)));

@@ -38,7 +38,7 @@ std::string describe_entry(std::string_view key, std::string_view value) {
     case kExtensionSchema:
       return fmt::format("extension {}", get_key_suffix(key));
     case kSessionDefaults:
-      return "the default settings of roles";
+      return kSessionDefaultsDescription;
     case kDefaultPrivileges:
       return "the default privileges";
     case kShardMap:

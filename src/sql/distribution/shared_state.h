@@ -15,6 +15,8 @@ namespace holdfast::sql {
 // By a description of each object for an operator.
 using ObjectHashes = std::map<std::string, std::uint64_t>;
 
+inline constexpr const char* kSessionDefaultsDescription = "the default settings of roles";
+
 // Returns whether every pair stores all rows of `table`.
 bool is_copied_table(const TableDefinition& table);
 
