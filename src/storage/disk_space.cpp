@@ -28,6 +28,7 @@ void DiskSpace::measure_free_size(std::uint64_t unwritten_log_size) {
   const std::uint64_t written_size = file_.get_statistics().written_count * kPageSize + log_size_ -
                                      std::min(unwritten_log_size, log_size_);
   const FileSystemSpace space = disk_.measure_space();
+  advance_exhaustion_horizon();
   max_written_size_ = written_size + space.free_size;
   reserve_size_ = static_cast<std::int64_t>(std::min(max_reserve_size_, space.total_size / 4));
   measured_.notify_all();
@@ -42,7 +43,19 @@ void DiskSpace::measure_after_writes() {
   // This takes the whole WAL for written, so it must not raise the estimate.
   const std::uint64_t written_size = statistics.written_count * kPageSize + log_size_;
   const std::uint64_t free_size = disk_.measure_space().free_size;
+  advance_exhaustion_horizon();
   max_written_size_ = std::min(*max_written_size_, written_size + free_size);
+}
+
+void DiskSpace::set_standby_level(SpaceLevel level) {
+  if (level == standby_level_) return;
+  advance_exhaustion_horizon();
+  standby_level_ = level;
+}
+
+void DiskSpace::advance_exhaustion_horizon() {
+  if (get_horizon_ && std::max(get_level(), standby_level_) < SpaceLevel::kExhausted)
+    exhaustion_horizon_ = get_horizon_();
 }
 
 bool DiskSpace::should_release_blocks() const {

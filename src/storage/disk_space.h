@@ -24,6 +24,12 @@ enum class SpaceLevel : std::uint8_t {
   kExhausted,  // Below half of it: the rest is for rollbacks, commits and checkpoints.
 };
 
+// The next ids that transactions would have got at some moment.
+struct TransactionHorizon {
+  std::uint64_t write_id = 0;
+  std::uint64_t transaction_id = 0;
+};
+
 // Keeps a reserve in the file system of a PageStore; see journal/disk-reserve.md.
 class DiskSpace {
  public:
@@ -49,8 +55,14 @@ class DiskSpace {
   void set_undo_size_source(std::function<std::uint64_t()> get_undo_size) {
     get_undo_size_ = std::move(get_undo_size);
   }
+  // `get_horizon`, unless it is null, returns the current horizon.
+  void set_horizon_source(std::function<TransactionHorizon()> get_horizon) {
+    get_horizon_ = std::move(get_horizon);
+  }
   // The standby must store every write too.
-  void set_standby_level(SpaceLevel level) { standby_level_ = level; }
+  void set_standby_level(SpaceLevel level);
+  // Returns the horizon of the last moment at which no disk was known to be exhausted.
+  [[nodiscard]] TransactionHorizon get_exhaustion_horizon() const { return exhaustion_horizon_; }
 
   // Returns whether space would be low without the free blocks of the data file.
   [[nodiscard]] bool should_release_blocks() const;
@@ -105,6 +117,8 @@ class DiskSpace {
     std::int64_t staged_metadata_size;
   };
 
+  // Must precede each change of the measured space or of the standby's level.
+  void advance_exhaustion_horizon();
   [[nodiscard]] std::int64_t get_undo_size() const;
   [[nodiscard]] std::int64_t get_punchable_size() const;
   [[nodiscard]] std::int64_t compute_free_size() const;
@@ -123,6 +137,8 @@ class DiskSpace {
   std::optional<std::uint64_t> max_written_size_;
   std::uint64_t measured_staged_count_ = 0;  // The staged pages at the last measurement.
   std::function<std::uint64_t()> get_undo_size_;
+  std::function<TransactionHorizon()> get_horizon_;
+  TransactionHorizon exhaustion_horizon_;
   std::int64_t committed_undo_size_ = 0;
   std::optional<CheckpointProgress> checkpoint_;  // Begun and not committed.
   SpaceLevel standby_level_ = SpaceLevel::kAmple;

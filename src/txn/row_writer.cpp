@@ -6,6 +6,7 @@
 
 #include "common/large_strings.h"
 #include "storage/disk_space.h"
+#include "txn/disk_exhaustion.h"
 #include "txn/list_recording.h"
 
 namespace holdfast {
@@ -30,7 +31,11 @@ void check_entry_size(std::string_view key, std::string_view value) {
 std::optional<SpaceLevel> find_refused_level(const WriteRecord& record, std::size_t stored_size) {
   constexpr std::size_t kMaxExemptGrowthSize = 64;
   constexpr std::size_t kMaxExemptOutcomeSize = 256;
+  constexpr std::size_t kMaxExemptBatchSize = std::size_t{8} << 10;  // The largest notification.
   if (!record.payload || record.tree_id == kDecisionTree) return std::nullopt;
+  // A full disk refuses NOTIFY, so each open transaction adds at most one such batch.
+  if (record.tree_id == kNotificationTree && record.payload->size() <= kMaxExemptBatchSize)
+    return std::nullopt;
   if (record.tree_id == kCommitOutcomeTree) {
     if (record.payload->size() <= kMaxExemptOutcomeSize) return std::nullopt;
     return SpaceLevel::kFull;
@@ -241,7 +246,7 @@ void RowWriter::store_version(TreeSlot& slot, const WriteRecord& record, const E
   // An exhausted disk refuses new rows, so only such commits can add outcomes without bound.
   if (record.tree_id == kCommitOutcomeTree && replaced == nullptr &&
       is_transaction_empty(versions, task_.get_session_id()))
-    versions.get_pages().get_disk_space().check_level(SpaceLevel::kExhausted);
+    check_transaction_end_space(versions, task_.get_session_id());
   if (replaced != nullptr && !replaced->is_from_current_command)
     quota_.account_for_undo(replaced->value.size());
   versions.write_entry(slot, record);

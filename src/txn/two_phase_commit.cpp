@@ -8,12 +8,33 @@
 #include <utility>
 
 #include "storage/disk_space.h"
+#include "txn/disk_exhaustion.h"
 
 namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxGlobalIdSize = 199;  // As in PostgreSQL.
 constexpr std::size_t kLockChunkSize = std::size_t{32} << 10;
+
+// Throws 53200 if prepared transactions, with that of `session_id`, would hold over half of a
+// budget that refuses large consumers. Its rest must remain for the statements that list and end
+// them. Other consumers end by themselves.
+void check_prepared_memory(TransactionManager& manager, SessionId session_id) {
+  manager.charge_memory();
+  const MemoryBudget& budget = manager.memory_budget;
+  const std::size_t limit = budget.get_limit();
+  if (budget.get_used_size() <= limit - limit / 8) return;
+  const auto get_memory_size = [&](SessionId id) {
+    return manager.versions.get_table().get_session_memory_size(id) +
+           manager.locks.get_memory_size(id);
+  };
+  const PreparedTransactionTable& table = manager.versions.get_prepared_transactions();
+  std::size_t prepared_size = get_memory_size(session_id) + table.get_lock_size();
+  table.visit_prepared([&](const PreparedTransaction& transaction) {
+    prepared_size += get_memory_size(transaction.holder_id);
+  });
+  if (prepared_size > limit / 2) budget.check_growth("set of prepared transactions", prepared_size);
+}
 
 }  // namespace
 
@@ -40,10 +61,8 @@ void start_prepare(TransactionManager& manager, SessionId session_id,
   }
   // A client may never decide its transaction. A coordinator does, and a DROP needs its branches.
   if (description.coordinator.empty()) {
-    manager.versions.get_pages().get_disk_space().check_level(SpaceLevel::kExhausted);
-    // The part that is kept for small consumers remains for the statements that list and end it.
-    manager.charge_memory();
-    manager.memory_budget.check_growth("transaction", MemoryBudget::kSmallConsumerSize + 1);
+    check_transaction_end_space(manager.versions, session_id);
+    check_prepared_memory(manager, session_id);
   }
   manager.versions.assign_transaction_id(session_id);
   manager.versions.append_prepare({session_id, *holder_id, std::move(description)});

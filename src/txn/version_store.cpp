@@ -46,9 +46,16 @@ VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages,
     return table_.get_checkpoint_size() + assembler_.count_received_bytes() +
            prepared_.get_lock_size();
   });
+  pages_.get_disk_space().set_horizon_source([this] {
+    return TransactionHorizon{to_integer(state_.next_write_id),
+                              static_cast<std::uint64_t>(transaction_ids_.get_next_id())};
+  });
 }
 
-VersionStore::~VersionStore() { pages_.get_disk_space().set_undo_size_source(nullptr); }
+VersionStore::~VersionStore() {
+  pages_.get_disk_space().set_undo_size_source(nullptr);
+  pages_.get_disk_space().set_horizon_source(nullptr);
+}
 
 void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
   std::visit(

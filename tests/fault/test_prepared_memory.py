@@ -49,7 +49,6 @@ def test_decisions_succeed_above_the_limit(cluster):
         connection.execute("ROLLBACK PREPARED '1'")
 
 
-@pytest.mark.xfail(raises=psycopg.errors.OutOfMemory, reason="PREPARE cannot use the last eighth")
 def test_small_transaction_is_prepared_while_others_commit(cluster):
     """Open transactions, which end by themselves, replace the prepared ones."""
     connection = cluster.open_connection()

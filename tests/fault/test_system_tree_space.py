@@ -189,15 +189,15 @@ def test_nodes_start_without_a_free_block(cluster):
     connection.execute("DROP TABLE sales")
 
 
-@pytest.mark.xfail(raises=psycopg.errors.DiskFull, reason="these store an entry at their end")
 @pytest.mark.parametrize(
     "statement, ending",
     [
         ("NOTIFY seats", "COMMIT"),
         ("SELECT nextval('numbers')", "COMMIT"),
+        ("SELECT pg_current_xact_id()", "COMMIT"),
         ("INSERT INTO sales VALUES (1)", "PREPARE TRANSACTION 'sale'"),
     ],
-    ids=["notify", "nextval", "prepare"],
+    ids=["notify", "nextval", "id", "prepare"],
 )
 def test_open_transaction_ends_on_an_exhausted_disk(cluster, statement, ending):
     cluster.open_connection().execute("CREATE SEQUENCE numbers")
