@@ -87,7 +87,7 @@ Another model, which had written none of the changes, read them. It left out `te
 
 ## Limits that the manual gained after 38efb546
 
-These give up something that 38efb546 promised or accepted. That was judged by its manual, without running it. Each has an expected failure.
+These give up something that 38efb546 promised or accepted. That was judged by its manual, without running it. Each got an expected failure. Those of the disk, the memory, the session's state and the default settings have since been fixed.
 
 | limit | test |
 |---|---|

@@ -10,7 +10,7 @@ Separately, 24 idle connections with 20 MB of statements each took a gateway far
 **Fix.** `SET`, `SAVEPOINT` and a new named statement or cursor fail with 54000 beyond 48 MiB. A check at the move was rejected, because `ROLLBACK` also exports the state, and must not fail.
 The gateway counts a state of over 1 MiB. Counting smaller ones would make ordinary idle connections the first that it closes.
 
-**Cost.** A state between 48 and 64 MiB used to work, and is now refused.
+**Cost.** A state between 48 and 64 MiB used to work, and was refused until [the bound became 63 MiB](session-state-ends-at-48-mib.md).
 
 **What remains.** `set_config`, a routine's `SET` and the parameters of the last portal are not checked. The gateway counts neither states of up to 1 MiB, nor those of pooled sessions, nor the rows that it collects from other pairs.
 

@@ -11,6 +11,9 @@
 namespace holdfast {
 namespace {
 
+// The profile and the context share one message, with their signatures and fixed fields.
+constexpr std::size_t kMaxPortableSize = kMaxPostgresMessageSize - (std::size_t{1} << 20);
+
 struct ProfileContent {
   SettingMap startup_values;
   std::map<std::string, std::string> statements;  // Encoded StatementSources, by name.
@@ -309,11 +312,11 @@ void check_portable_growth(const Session& session, std::size_t added_size) {
   const std::size_t size =
       session.statements.get_memory_size() + session.portals.get_memory_size() +
       session.savepoints.get_memory_size() + 2 * session.settings->get_memory_size() + added_size;
-  if (size <= kMaxTransferSize) return;
+  if (size <= kMaxPortableSize) return;
   throw_sql_error(sqlstate::kProgramLimitExceeded,
                   fmt::format("the settings, savepoints, prepared statements and portals of the "
                               "session would have {} bytes, but at most {} can move between pairs",
-                              size, kMaxTransferSize));
+                              size, kMaxPortableSize));
 }
 
 std::string export_context(Session& session) {

@@ -28,7 +28,7 @@ def test_savepoint_is_refused_before_the_state_is_too_large_to_move(database):
 def test_statement_is_refused_before_the_state_is_too_large_to_move(database):
     with database.open_connection() as connection:
         with pytest.raises(errors.ProgramLimitExceeded, match="can move between pairs"):
-            prepare_statements(connection, 0, 4, 15_000_000)
+            prepare_statements(connection, 0, 5, 15_000_000)
         assert query_value(connection, "SELECT count(*) FROM seats") > 0
         connection.execute("DEALLOCATE p0")
         prepare_statements(connection, 0, 1, 10_000_000)
@@ -46,10 +46,14 @@ def test_gateway_counts_the_statements_of_its_connections(create_database):
     assert query_value(connections[-1], "SELECT 1") == 1
 
 
-@pytest.mark.xfail(raises=errors.ProgramLimitExceeded, reason="a request carries the whole state")
-def test_statements_of_57_mib_follow_their_connection(database):
+@pytest.mark.parametrize("comment_size", [0, 15_000_000])
+def test_statements_of_57_mib_follow_their_connection(database, comment_size):
     with database.open_connection() as connection:
         prepare_statements(connection, 0, 4, 15_000_000)
+        comment = f"/* {'x' * comment_size} */"
+        for key in database.keys:
+            connection.execute(f"SELECT FROM seats {comment} WHERE service_id = {key}")
+            assert query_value(connection, "EXECUTE p3") == 4
         assert query_value(connection, "SELECT count(*) FROM seats") > 0
 
 
