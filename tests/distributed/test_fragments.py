@@ -255,3 +255,22 @@ def test_sorted_cursor_of_a_writer_filters_by_the_setting_of_its_first_fetch(con
     declare_cursor(connection, f"{SEAT_QUERY} ORDER BY service_id")
     connection.execute("INSERT INTO stations VALUES ('Bern')")
     assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only a volatile routine counts as a change")
+def test_condition_reads_the_setting_of_a_stable_routine(connection):
+    connection.execute(
+        """SET app.seat = 1; CREATE FUNCTION choose_seat() RETURNS text STABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN set_config('app.seat', '2', true); END $$"""
+    )
+    query = f"SELECT choose_seat(), (SELECT max(seat) FROM seats WHERE {SEAT_CONDITION})"
+    assert connection.execute(query).fetchone() == ("2", 2)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the inner LIMIT is the quota")
+def test_skip_locked_stops_at_an_outer_limit(database, connection):
+    connection.execute(
+        """BEGIN; SELECT * FROM (SELECT seat FROM seats
+            ORDER BY service_id, seat LIMIT 10 FOR UPDATE SKIP LOCKED) claimed LIMIT 2"""
+    )
+    assert count_locked_seats(database) == 2

@@ -250,7 +250,8 @@ class QuerySplitter {
             split_relation(query, input, is_filtered, is_claimed);
         },
         [&](OuterJoin& node) {
-          split_relation(query, node.left, is_filtered && node.kind != JoinKind::kFull, is_claimed);
+          const bool has_left_row = node.kind != JoinKind::kFull;
+          split_relation(query, node.left, is_filtered && has_left_row, is_claimed && has_left_row);
           split_relation(query, node.right, /*is_filtered=*/false, /*is_claimed=*/false);
         },
         [](auto&) {}};
