@@ -13,4 +13,4 @@ Refusing `nextval` instead of its commit was rejected: it would also fail sessio
 
 **What remains.** Larger batches are refused, because they could fill the disk and end both members. So is the `PREPARE TRANSACTION` of a transaction that only holds locks.
 
-**Test.** `test_open_transaction_ends_on_an_exhausted_disk`.
+**Tests.** `test_open_transaction_ends_on_an_exhausted_disk` and `test_open_transaction_is_prepared_on_an_exhausted_disk_after_a_takeover`.

@@ -207,3 +207,16 @@ def test_open_transaction_ends_on_an_exhausted_disk(cluster, statement, ending):
         occupy_disk(node, 4 << 20)
     wait_until(lambda: not try_statement(cluster.open_connection(), "SELECT pg_current_xact_id()"))
     connection.execute(ending)
+
+
+def test_open_transaction_is_prepared_on_an_exhausted_disk_after_a_takeover(cluster):
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; INSERT INTO sales VALUES (1)")
+    nodes = cluster.fetch_pair().nodes
+    for node in nodes:
+        occupy_disk(node, 12 << 20)
+    for node in nodes:
+        wait_until(lambda: node.fetch_status()["disk"]["available_size"] < RESERVE // 2)
+    kill_and_restart(cluster, "primary")
+    assert not try_statement(cluster.open_connection(), "BEGIN; PREPARE TRANSACTION 'later'")
+    connection.execute("PREPARE TRANSACTION 'sale'")
