@@ -344,16 +344,16 @@ BranchCoordinator::CallOutcome BranchCoordinator::read_results() {
 void BranchCoordinator::report_voter_state() {
   update_lock_owner_id();
   append_work_answer(
-      session_,
-      VoteAnswer(VoterState{session_.distribution->get_own_pair(), has_session_state(session_),
-                            session_.routing->lock_owner_id, *session_.sequences}));
+      session_, VoteAnswer(VoteSessionState{session_.distribution->get_own_pair(),
+                                            has_session_state(session_),
+                                            session_.routing->lock_owner_id, *session_.sequences}));
 }
 
 void BranchCoordinator::apply_voter_states(std::span<const std::string_view> answers) {
   const SequenceValues sent_sequences = *session_.sequences;
   for (const std::string_view bytes : answers) {
     const auto answer = decode_value<VoteAnswer>(bytes);
-    const auto* state = std::get_if<VoterState>(&answer);
+    const auto* state = std::get_if<VoteSessionState>(&answer);
     if (state == nullptr) continue;
     edit_branch(state->pair).has_session_state |= state->has_session_state;
     if (state->pair == kFirstPair) session_.routing.edit().lock_owner_id = state->lock_owner_id;

@@ -54,15 +54,15 @@ struct VoteWork {
 };
 
 // What the connection has on a pair after the deferred triggers of its vote.
-struct VoterState {
+struct VoteSessionState {
   PairIndex pair{};
   bool has_session_state = false;
   GlobalTransactionId lock_owner_id{};  // Of the first pair; see RoutingState.
   SequenceValues sequences;
 };
 
-// A vote has its ledger entry, if it has stored one, before its VoterState and its timestamp.
-using VoteAnswer = std::variant<std::optional<WallTime>, LedgerEntry, VoterState>;
+// A vote has its ledger entry, if it has stored one, before its VoteSessionState and its timestamp.
+using VoteAnswer = std::variant<std::optional<WallTime>, LedgerEntry, VoteSessionState>;
 
 // Has no effect. Its reply proves that the session still exists.
 struct SessionCheck {};
