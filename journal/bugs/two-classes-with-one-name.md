@@ -9,4 +9,6 @@ An optimized build inlined it.
 
 **Fix.** The executor's class is `JoinRowBatch`. A search for other such names found `StatementStatistics`, which the planner and `pg_stat_statements` both defined. That one failed to link, and the planner's is now `PlanningStatistics`.
 
-**Test.** The same, on a build without optimization.
+That search missed a third name, `VoterState`, of the failover protocol and of a branch's vote. UBSan found it in the fuzz target `voter_slot`, where one's destructor ran on the other. The second is now `VoteSessionState`.
+
+**Test.** `scripts/check-type-names`, which `scripts/lint` runs, and which fails on the source before the last rename.
