@@ -339,6 +339,21 @@ TEST_P(OldDisksTest, LateStandbyOfALostEpochStopsThePrimary) {
   expect_wait_for_operator("the WAL of node " + spare->get_name());
 }
 
+// After two checkpoint intervals without a write, the commit starts a checkpoint.
+TEST_P(OldDisksTest, LateStandbyWithTheCommitInItsCheckpointStopsThePrimary) {
+  cluster.world.etcd.is_down = true;
+  standby->kill_process();
+  cluster.world.clock.run_for(seconds(62));
+  ASSERT_EQ(spare->get_status()->role, Role::kStandby);
+  commit_sale(2);
+  run_monitored(milliseconds(5));
+  spare->cut_power();
+  restore_other_voters();
+  recover_without_spare();
+  spare->start_process();
+  expect_wait_for_operator("node " + spare->get_name());
+}
+
 // The commit of the new history has a higher epoch than the one that the late voter has seen.
 TEST_P(OldDisksTest, LateArbiterKeepsItsWitnessedCommitThroughReboots) {
   SimulatedNode& witness = *cluster.pair.arbiters.front();
