@@ -155,7 +155,9 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 
 One entry for each cause: who found it, how it showed, the fix, its cost and its test.
 
+- [An abandoned pair acknowledged commits](bugs/abandoned-pair-commits.md)
 - [`holdfast_abandon_pair` lifted another pair's fence, and lowered `last_value`](bugs/abandoned-pair-hides-losses.md)
+- [A session in another zone computed the entries of an index on an abbreviation again](bugs/abbreviation-index-in-another-zone.md)
 - [After a rename and a forced promotion, the replaced primary renewed its lease from an absent record](bugs/absent-record-renews-lease.md)
 - [A foreign key action ran some expressions as the caller](bugs/action-expressions-run-as-caller.md)
 - [`add-pair` ended a database's restorability, and accepted a pair with a replica](bugs/added-pair-lacks-archive.md)
@@ -167,6 +169,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ALTER COLUMN TYPE dropped the implicit casts of columns in a CHECK or an index](bugs/altered-type-drops-operand-casts.md)
 - [After ALTER COLUMN TYPE, IN, BETWEEN and CASE compared in other types than in PostgreSQL](bugs/altered-type-keeps-shorthands.md)
 - [The loss of all primaries took a pair's quorum](bugs/arbiters-are-primaries.md)
+- [`holdfast_archive_lag_seconds` started at 0 after a restart](bugs/archive-lag-restarts-at-zero.md)
 - [A restore gave the data of a drill copy, or of a deposed site](bugs/archive-mixes-two-sites.md)
 - [Appending to an array in a routine's loop took quadratic time](bugs/array-append-is-quadratic.md)
 - [An array from an int2vector started at 1 once it was stored or combined](bugs/array-lower-bound.md)
@@ -182,7 +185,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A backup from a deposed primary lacked acknowledged commits](bugs/backup-from-deposed-primary.md)
 - [`backup --database` lacked a pair that was added while it ran](bugs/backup-omits-added-pair.md)
 - [A parameter in BETWEEN failed with 42P08 if the bounds had different types](bugs/between-parameter-type.md)
+- [A binary subscription stopped at a `citext[]` value](bugs/binary-array-with-foreign-oid.md)
 - [asyncpg could not read a composite value with a domain field](bugs/binary-record-names-base-type.md)
+- [A keyed query missed its row beside a shard move](bugs/bind-keeps-outdated-shard-map.md)
 - [A branch stayed in doubt behind a cut link to its coordinator](bugs/branch-cannot-reach-its-coordinator.md)
 - [Branches committed by themselves although one had writes or took locks](bugs/branch-commits-alone.md)
 - [A commit in progress delayed all statements for 2.5 s after a takeover](bugs/branch-gate-delays-takeover.md)
@@ -197,14 +202,19 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A cascade searched an index that a large transaction had dropped](bugs/cascade-scans-dropped-index.md)
 - [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
 - [ROLLBACK AND CHAIN kept the READ ONLY of a savepoint](bugs/chained-rollback-read-only.md)
+- [A late standby overwrote the last copy of a commit that its checkpoint covered](bugs/checkpoint-hides-unpublished-commit.md)
 - [A checkpoint filled the disk between two measurements](bugs/checkpoint-outruns-space-measurement.md)
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
 - [No node could read a checkpoint with a slot and a prepared transaction](bugs/checkpoint-with-slot-and-prepared-transaction.md)
+- [Deferrable unique keys and some references were not checked in turn with `AFTER` triggers](bugs/checks-out-of-turn-with-triggers.md)
 - [DROP NOT NULL on a parent dropped a child's own NOT NULL](bugs/child-loses-own-not-null.md)
 - [asyncpg could not read or bind a `citext` value](bugs/citext-has-reserved-oid.md)
+- [`information_schema` gave `citext` as a column's `data_type`](bugs/citext-is-not-user-defined.md)
+- [An unread `SKIP LOCKED` query over a `FULL JOIN` crashed the primary](bugs/claim-of-full-join-crashes-primary.md)
 - [One second of a wrong clock made restores omit later commits, and expired the archive](bugs/clock-step-moves-commit-times.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [A connection kept its session on a pair after the cursor there was closed](bugs/closed-cursor-keeps-its-branch.md)
+- [A takeover left the publisher's slot if the session was closing](bugs/closing-session-leaves-slot.md)
 - [A COMMIT before Terminate was dropped](bugs/commit-before-terminate-dropped.md)
 - [COMMIT in a routine exceeded the node's memory, and took quadratic time in a loop](bugs/commit-in-routine-copies-state.md)
 - [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
@@ -214,6 +224,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Concatenating text and an integer was refused in an index or a generated column](bugs/concatenation-not-immutable.md)
 - [Concurrent index builds, concurrent drops and VALIDATE CONSTRAINT blocked writers](bugs/concurrent-ddl-blocks-writers.md)
 - [DROP INDEX CONCURRENTLY of two indexes dropped the first under a scan](bugs/concurrent-drop-of-two-indexes.md)
+- [A concurrent index build or drop failed writers across pairs with 40P01](bugs/concurrent-index-ddl-fails-writers.md)
 - [A confirmation applied to nodes that started after it](bugs/confirmation-covers-later-nodes.md)
 - [ON CONFLICT did not find a partial index with a time literal](bugs/conflict-target-misses-partial-index.md)
 - [ON CONFLICT missed a partial index with a NULL operand after a type change](bugs/conflict-target-with-null-operand.md)
@@ -228,10 +239,12 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A data copy reported a page that had been repaired](bugs/copy-reports-repaired-page.md)
 - [`CREATE TABLE AS` rejects the NULL of a missing array element](bugs/created-table-rejects-missing-element.md)
 - [`current_query()` returned another connection's statement](bugs/current-query-of-another-connection.md)
+- [`current_query()` returned a part of a long script](bugs/current-query-of-redirected-script.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
 - [A cursor could not follow its function to another pair](bugs/cursor-cannot-follow-its-function.md)
 - [A locking cursor locked all remaining rows at once if it could not keep a buffer across a pause](bugs/cursor-cannot-keep-buffers.md)
 - [DECLARE accepted a data-modifying WITH clause, and pg_cursors was absent](bugs/cursor-declaration-and-listing.md)
+- [A cursor of all pairs filtered by the settings of its `DECLARE`](bugs/cursor-filters-by-settings-of-declare.md)
 - [A cursor that looked up a locking WITH query returned a row that its transaction had changed](bugs/cursor-hashed-locking-with-query.md)
 - [A cursor missed rows after the setting of its shard key changed](bugs/cursor-key-follows-old-setting.md)
 - [A cursor locked all rows at its first fetch if a join, a UNION or a LIMIT kept it from pausing](bugs/cursor-locked-rows-below-joins.md)
@@ -243,6 +256,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Commands and the lag called a damaged archive restorable](bugs/damaged-archive-called-restorable.md)
 - [One damaged object failed the restore of every pair at its URL](bugs/damaged-object-fails-other-pairs.md)
 - [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
+- [One pair's damaged restore point failed `--target-name` for all](bugs/damaged-restore-point-of-another-pair.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
 - [`backup --database` and `cluster start --database` failed on a changed database](bugs/database-commands-depend-on-state.md)
 - [DDL with a weak lock took ACCESS EXCLUSIVE on related tables](bugs/ddl-locks-related-tables.md)
@@ -294,6 +308,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An etcd member without its data voted, and a pair served without acknowledged commits](bugs/empty-etcd-member-votes.md)
 - [Open: after etcd has lost its data, a failure or restart of the spare stops the pair](bugs/empty-etcd-stops-pair.md)
 - [An ended custom setting was empty on one pair and unknown on the others](bugs/ended-setting-differs-between-pairs.md)
+- [Pairs with equal default settings could not join a database](bugs/equal-default-settings-cannot-join.md)
 - [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
 - [An error's context showed a password](bugs/error-context-shows-password.md)
 - [The planner's estimate of a tall tree aborted the primary](bugs/estimate-of-tall-tree-is-exponential.md)
@@ -320,8 +335,10 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
 - [A late request of the former serving process took its session back](bugs/former-gateway-process-takes-session-back.md)
 - [Notifications for another pair exceeded the node's memory](bugs/forwarded-operations-exceed-memory.md)
+- [A forwarded row got a false 23505 from an index that had just been built](bugs/forwarded-row-misses-index-catch-up.md)
 - [Other pairs executed forwarded rows again](bugs/forwarded-rows-executed-again.md)
 - [A row that another pair stored had neither its role nor its COPY line](bugs/forwarded-rows-lose-their-origin.md)
+- [Fragments ignore a `STABLE` routine that changes a setting, and an outer `LIMIT`](bugs/fragments-ignore-stable-setter-and-outer-limit.md)
 - [A query of all pairs used the old value of a setting that its statement changed](bugs/fragments-read-old-setting.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
 - [Functions in a cursor resolved names with the search path of its DECLARE](bugs/functions-ignore-later-search-path.md)
@@ -332,6 +349,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A crash returned the gateway to a retired cluster secret](bugs/gateway-crash-restores-retired-secret.md)
 - [A gateway's death ends its open transactions (open)](bugs/gateway-death-ends-sessions.md)
 - [A gateway at its open file limit could not reconnect to a node](bugs/gateway-descriptor-limit.md)
+- [The gateway ended an idle transaction within the grace period of a takeover](bugs/gateway-idle-timer-ignores-takeover.md)
 - [A process with the gateway's user could read a node's data through /proc](bugs/gateway-reads-node-data-through-proc.md)
 - [The next gateway process lacked three things that its predecessor knew](bugs/gateway-successor-lacks-state.md)
 - [A gateway used several times its memory_limit](bugs/gateway-uncounted-memory.md)
@@ -360,17 +378,20 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [The rebuild of an index after a tzdata update dropped range locks, and a seat was sold twice](bugs/index-rebuild-drops-range-locks.md)
 - [A shard key through `IN`, a CTE, a list of rows or `current_user` was not recognized](bugs/indirect-shard-keys-are-refused.md)
+- [The queue entry of a restarted routine closed a cycle that was no deadlock](bugs/inherited-wait-closes-cycle.md)
 - [An interrupted `backup --database` could not be repeated](bugs/interrupted-database-backup.md)
 - [After an interrupted restore, the advice started an empty cluster, or removed votes](bugs/interrupted-restore-cannot-continue.md)
 - [`INTERVAL $1 MINUTE` was accepted, and read its parameter as seconds](bugs/interval-parameter-loses-unit.md)
 - [The interval `02:30.0` was read as hours and minutes](bugs/interval-zero-fraction.md)
 - [One view of 0.1.0 that no longer binds failed the dump of the whole database](bugs/invalid-view-fails-dump.md)
 - [An inner JOIN USING always returned the left input's value](bugs/join-using-returns-left-value.md)
+- [`json` operators accept an invalid escape in a string that they do not read](bugs/json-operators-skip-invalid-escapes.md)
 - [A char(n) comparison on a varchar key column missed rows](bugs/key-suffix-of-another-type.md)
 - [A trigger could not insert into a copied table without a primary key](bugs/keyless-audit-table-needs-first-pair.md)
 - [`archive disable` reported success without the commits of a lagging archive](bugs/lagging-archive-ends-silently.md)
 - [A follower that fell 32 MiB behind lost its sessions and started over](bugs/lagging-follower-loses-sessions.md)
 - [A rejoining node advised a forced promotion, and then continued by itself](bugs/lagging-record-asks-for-operator.md)
+- [A subscriber that was catching up delayed the queries of an idle pair](bugs/lagging-stream-delays-idle-pair.md)
 - [An autocommit SELECT with over 256 KiB of parameters took locks](bugs/large-bind-split-from-execute.md)
 - [A row with over 64 MiB of text could not be restored from an uncompressed archive](bugs/large-copy-data-message.md)
 - [One row of over 48 MiB made every move of its shard fail](bugs/large-row-blocks-move.md)
@@ -408,6 +429,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After slow answers of etcd, one lost request kept a healthy member from acting for seconds](bugs/lost-etcd-check.md)
 - [A lost rewrite of a table hid its partly committed transactions](bugs/lost-rewrite-hides-split-transaction.md)
 - [A session without a valid role could change the defaults of all roles](bugs/lost-role-changes-all-defaults.md)
+- [A lost table hid its partly committed transactions](bugs/lost-table-hides-split-transaction.md)
 - [A shard move or a drain failed an application's transaction](bugs/maintenance-fails-applications.md)
 - [An administrator's REFRESH or REINDEX ran the owner's functions as SUPERUSER](bugs/maintenance-runs-as-administrator.md)
 - [The majority read for a lease ignored a member with a late name, and failed on a lagging one](bugs/majority-read-misses-members.md)
@@ -439,6 +461,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Snapshots of an only member hid its admission of a standby](bugs/only-member-snapshots.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
 - [COPY accepted parameters](bugs/open-session-differences.md)
+- [An open transaction could not commit or prepare on an exhausted disk](bugs/open-transaction-cannot-end-on-exhausted-disk.md)
+- [A subscription stored stale defaults that call a function through an operator](bugs/operator-in-default-is-batched.md)
+- [An operator on a domain was chosen by its base types](bugs/operator-on-domain.md)
 - [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
 - [The notices of other pairs never reached the client](bugs/other-pairs-drop-notices.md)
 - [Other pairs ran a routine's DDL and row changes with the settings of the statement's end](bugs/other-pairs-use-final-settings.md)
@@ -503,6 +528,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [No command promoted a replica whose voters had rebooted](bugs/rebooted-replica-cannot-be-promoted.md)
 - [A pair that was deleted or renamed during its creation left a record under the old name](bugs/record-of-released-name.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
+- [A cursor that followed its function was bound again with other settings](bugs/redirected-cursor-is-bound-again.md)
 - [REFRESH SEQUENCES skipped a partitioned table without partitions](bugs/refresh-skips-table-without-partitions.md)
 - [A donor without a standby halved its share of every sequence every 5 s](bugs/refused-donation-halves-sequence-share.md)
 - [A refused PREPARE TRANSACTION kept its locks on other pairs](bugs/refused-prepare-keeps-branches.md)
@@ -511,6 +537,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
 - [A regular expression of 442 bytes aborted the primary](bugs/regex-repeats-empty-groups.md)
 - [A reinstated or promoted node shared a machine with another node of its pair](bugs/reinstatement-ignores-placement.md)
+- [Data of an earlier release was not compared after a promotion or a restore](bugs/released-pair-is-never-compared.md)
 - [A removed pair failed a repeated drain-pair and a restore](bugs/removed-pair-fails-commands.md)
 - [RENAME COLUMN changed the join of a view with NATURAL JOIN](bugs/rename-changes-natural-join-view.md)
 - [After a clock correction, a returning spare reverted a rename](bugs/rename-reverted-after-clock-correction.md)
@@ -519,6 +546,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The manual's repair of lost DDL corrupted rows](bugs/repair-decodes-rows-of-another-layout.md)
 - [A query of a repair decoded the rows of another table](bugs/repair-query-reads-renamed-table.md)
 - [A repair saved a promoted pair's outdated copy of a table](bugs/repair-saves-outdated-copy.md)
+- [A repair session gave a promoted pair's outdated state to the others](bugs/repair-spreads-outdated-state.md)
 - [While etcd was down, a repair made a member give up its role](bugs/repair-without-etcd.md)
 - [A takeover during DDL dropped a table's rows on one pair](bugs/repeated-ddl-drops-its-trees.md)
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
@@ -552,6 +580,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The rollback of very many writing statements stalled every session of the pair](bugs/rollback-of-many-statements.md)
 - [On low disks, one ROLLBACK made all nodes reload their data, and every session ended](bugs/rollback-reloads-all-nodes.md)
 - [A request that had committed was answered with "rolled back"](bugs/rollback-reported-for-committed-request.md)
+- [A rolled-back RESTART changed the bound of a sequence](bugs/rolled-back-restart-changes-bound.md)
 - [Routines that kept handling errors stalled other sessions](bugs/round-trips-evade-time-slices.md)
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A distributed connection stopped surviving crashes after one shortage of shared memory](bugs/routed-connection-loses-its-journal.md)
@@ -568,6 +597,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A row's identity was only its primary key](bugs/row-identity.md)
 - [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
 - [Open: following a row that returns to its former keys takes quadratic time](bugs/row-that-returns-to-its-key.md)
+- [A statement did not see the settings that its row trigger changed](bugs/row-trigger-setting-is-not-read.md)
 - [Two failover rules could be removed without a failing test](bugs/rules-without-a-failing-test.md)
 - [Adjacent comments or operators kept the parser busy for hours](bugs/scanner-is-quadratic.md)
 - [`tsvector` and `tsquery` values had another order than in PostgreSQL](bugs/search-types-sort-by-bytes.md)
@@ -579,6 +609,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ORDER BY did not decide the order of a serializable query's row locks](bugs/serializable-locks-in-scan-order.md)
 - [Allowing lost sessions turned off checks that do not depend on them](bugs/session-loss-allowance-too-wide.md)
 - [Five small differences in a session's settings and state](bugs/session-state-differences.md)
+- [A distributed session's state was refused from 48 MiB](bugs/session-state-ends-at-48-mib.md)
 - [set_config was dropped, unseen or forgotten](bugs/set-config-effects.md)
 - [setval set only its own pair if its block or statement then failed](bugs/setval-before-error-sets-one-pair.md)
 - [setval on another sequence changed lastval](bugs/setval-changes-lastval.md)
@@ -595,9 +626,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A deadlock with the creation of a slot was never detected](bugs/slot-creation-deadlock.md)
 - [One sort, one UPDATE or one damaged byte stopped a replication slot](bugs/slot-lost-to-transient-space.md)
 - [A commit was in neither the snapshot nor the stream of a new slot](bugs/slot-misses-commit-beside-publication.md)
+- [A node never regained the WAL of a slot that a low disk had cost it](bugs/slot-wal-is-never-fetched.md)
 - [With a slow etcd, a primary did not hand over](bugs/slow-etcd-handover.md)
 - [With a slow etcd, a takeover waited for three requests in a row](bugs/slow-etcd-takeover.md)
 - [JSON paths with repeated keys, logarithms near 1, and two valid expressions that were refused](bugs/small-function-differences.md)
+- [A small `PREPARE TRANSACTION` failed while ordinary commits succeeded](bugs/small-prepare-counts-as-large.md)
 - [Many small statements took a node past its documented size](bugs/small-statements-exceed-resident-bound.md)
 - [Wrong values of intervals, time frames and `uuidv7`](bugs/small-wrong-time-values.md)
 - [Beside DDL, a snapshot saw a row that its own cascade had deleted, or lost its enum type](bugs/snapshot-beside-ddl.md)
@@ -634,6 +667,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Definitions of both releases changed their values, or failed, after the upgrade](bugs/stored-text-read-by-new-rules.md)
 - [New checks refused views and conflict targets that the last release accepted](bugs/stricter-key-checks.md)
 - [A replicated DELETE removed a row of another source](bugs/subscription-changes-row-of-other-source.md)
+- [A subscription missed a new trigger or key of a partition](bugs/subscription-misses-partition-ddl.md)
 - [A subscription dropped updates and deletes of rows whose identity it had rounded](bugs/subscription-misses-rounded-keys.md)
 - [A replicated change that crashed the primary also crashed its successor](bugs/subscription-repeats-crash.md)
 - [A bulk INSERT stopped its subscriber for good with 53200](bugs/subscription-stops-on-bulk-insert.md)
@@ -667,6 +701,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Undoing a deletion silently ended the archive](bugs/undone-deletion-ends-archive.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
 - [After a takeover, the retry of a failed snapshot phase took no locks](bugs/unmirrored-session-flags.md)
+- [An unnamed query of all pairs fails behind ALTER TABLE](bugs/unnamed-query-fails-behind-alter-table.md)
 - [A shard key or a subquery in a branch that was not taken failed its statement](bugs/unreached-key-fails-statement.md)
 - [An unread CTE with an outer column crashed several pairs at once](bugs/unread-cte-in-fragment.md)
 - [A GRANT or DDL on another object aborted REPEATABLE READ transactions](bugs/unrelated-ddl-aborts-snapshot-writers.md)
@@ -698,9 +733,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Without a spare, a healthy primary waited 1.75 s, and could lose its role to a cut-off standby](bugs/wait-without-a-spare.md)
 - [A concurrent index build that only waited counted as the cause of silent primaries](bugs/waiting-index-build-counts-as-stall.md)
 - [Deadlocks through a session lock or concurrent DDL were never found](bugs/waits-outside-the-wait-graph.md)
+- [An untyped default of `lag` and `lead` ignored the value's domain](bugs/window-default-ignores-domain.md)
 - [Beside a writing WITH query, a write skipped a row that a function had changed](bugs/write-beside-cte-skips-changed-row.md)
 - [Many writers cost a current subscriber its slot](bugs/writers-starve-change-stream.md)
 - [Three kinds of statement wrote into an outdated index, which a former primary then took for current](bugs/writes-into-outdated-index.md)
+- [The input of a time confused a year with a compact time](bugs/year-read-as-compact-time.md)
 - [A zero-based array sorted after the one-based array of its elements](bugs/zero-based-array-sorts-last.md)
 - [Three spellings of a stored time with a zone name changed their values](bugs/zone-literal-spellings.md)
 - [A stored timestamp literal with a zone name changed its value with the time zone data](bugs/zone-name-in-stored-literal.md)

@@ -6,24 +6,28 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 
 | bug | evidence | why there is no test |
 |---|---|---|
-| An abandoned pair acknowledges commits | An independent tester (a model): 3 to 8 lost inserts in each of 4 runs | The window is a race of 0.3 to 0.6 s. No fix was tried: a fence needs a lease from the other pairs, on which every commit would depend. |
-| A slow subscriber delays the queries of an idle pair | An independent tester (a model); a regression of 670b99ae | It would be a speed target. `is_falling_behind` compares with the lowest lag ever, and should also require that the lag has not shrunk lately. |
-| A concurrent index build or drop fails a writer with 40P01 | One run of `test_index_builds.py`, whose writers now tolerate it | The cause is unknown. |
-| A restarted routine with a failed block and a clock read gets 40P01 | An independent tester (a model): 19 times in 164 takeovers. Without an injected fault, 3 times in 29,433 transactions, and never in 4,771 before 215dd3dd. | The cause is unknown, and a regression is not ruled out. |
-| A restore to before the repair of a shard map; [a new database's name](bugs/new-database-is-unknown-to-gateway.md); a zone's index in another session | An independent tester (a model), or failed tests | Not attempted |
-| `last_value` after the loss of an isolated pair; an INSERT behind an outdated shard map; session state from `set_config`; a routine with over 131,072 locks; printing a large array of times | Reading | Not attempted |
-| A slot whose WAL only failed disks had; a slot without a subscription after a stop of every node; large updates of a subscribed table without a key | Reading | Not attempted |
-| A deferrable unique constraint, and a reference that a cascade can change, are not checked in turn with `AFTER` triggers. `CREATE TABLE AS` of a constant `CASE` keeps collation C. `'"\ud800"'::json ->> 0` is accepted. | Comparison with PostgreSQL 18 | Not attempted |
-| In a distributed database: a view with `LIMIT`, `DISTINCT` or a window is gathered without the outer conditions; a `BEFORE ROW` trigger's setting does not reach the source of `INSERT ... SELECT`; `current_query()` has only part of a redirected script of over 64 statements | Reading | Not attempted |
+| An abandoned pair that is cut off from the first pair serves a gateway without etcd | Reading | Only [a lease](bugs/abandoned-pair-commits.md) would close it, which would stop every pair with the first. |
+| A late arbiter that saw a later generation, but none of the lost commits, does not report the members' old disks | Reading | Not attempted: the record of a recovery would need a new field. |
+| Pairs that 0.3.0 promoted or restored are not compared at the upgrade | An independent tester (a model) | Not attempted |
+| A restarted routine with a failed block gets 40P01 after two takeovers, or in a cycle across pairs | Reading | [The cause after one takeover](bugs/inherited-wait-closes-cycle.md) is fixed: 4 errors in 381 takeovers before, and none in 296 after. The load that first showed it was not run again. |
+| A deadlock across pairs without a commonly reachable pair | Reading | It needs cut links between several pairs, which only the simulator has, and that has no expected failures. |
+| `last_value` after the loss of an isolated pair; an INSERT behind an outdated shard map; a routine with over 131,072 locks; a gateway's uncounted memory; large bound parameters | Reading | Not attempted |
+| A slot whose WAL only failed disks had; a slot without a subscription after the loss of its client and a takeover | Reading | Not attempted |
+| 53100 for over 8 KiB of notifications, or a prepared transaction that only holds locks; a join of pairs with equally changed built-in objects | Reading | Not attempted |
+| A statement that violates both a deferrable unique key and a reference, beside a cascade and triggers, can report 23503 instead of 23505 | 8 of 3,200 generated statements, compared with PostgreSQL 18 | A side effect of [checking in turn](bugs/checks-out-of-turn-with-triggers.md), which removed 140 other differences |
+| In a distributed database, a view with `LIMIT`, `DISTINCT` or a window is gathered without the outer conditions | Reading | Not attempted |
 | Creating many partitions, and appending to an array in a record's field, take quadratic time | Reading | It would be a speed target. |
 
 ## Seen once by an independent tester (a model), and not followed
 
 - Two clients of a differential load hung, and did not again. One transaction took 40 s under double faults without a spare. A stall of 4 s occurred while a drained pair's links were cut.
-- `test_archive[postgres18---jobs=4]` failed once, without a kept output. At a load average over 200, so did `test_lock_wait_can_be_cancelled_after_a_kill` and `test_workloads_detect_weaker_statements[1]`.
-- Another pair's damaged restore point fails `--target-name` of a distributed database. `archive enable` fails on a replica. `drain-pair` waits for transactions that only read a copied table.
+- At a load average over 200, `test_lock_wait_can_be_cancelled_after_a_kill` and `test_workloads_detect_weaker_statements[1]` failed once. At about 90, so did a fault test whose name was not kept.
+- At a load average of 40 to 106, statements beside shard moves and `DROP INDEX CONCURRENTLY` took 3.0 to 4.8 s. A subscribed UPDATE of 60,000 rows without a key had not ended after 120 s.
+- `archive enable` fails on a replica. `drain-pair` waits for transactions that only read a copied table. During a repair, the error for a table that one pair lacks names its id, and a lost `RENAME VALUE` cannot be repeated.
+- The upgrade's `DELETE ... WHERE false` rebuilt a copied table's index on one pair only. A promotion advanced a restarted sequence to its `START`.
 - After an upgrade, a polymorphic partition key over a domain keeps its old meaning, so its dump may not load. `DROP SUBSCRIPTION` just after a `RENAME` gave 08006.
-- By reading, the gateway's idle timer ignores the grace period after a takeover, and a rolled-back `RESTART` may leave a sequence's bound lowered.
+- By reading, `drain-pair` says of any unreachable pair outside the database that it can be deleted, and sequence values of 0.3.0 have no bounds after an abandonment.
+- With one more idle timer on each node, seed 50 of `PromisesHoldUnderOverlappingFaults` waited for `confirm-recovery` where the simulator expects none: the only arbiter had been removed 165 ms before a total power loss. Nothing was lost, and 200 other seeds passed.
 
 ## Not checked since 38efb546
 
