@@ -456,6 +456,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After DDL, a transaction got no notices from other pairs](bugs/notices-dropped-after-ddl.md)
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
+- [A batch without columns added an offset to a null pointer](bugs/offset-of-null-batch.md)
 - [ON COMMIT DELETE ROWS used up object ids](bugs/on-commit-delete-rows-uses-ids.md)
 - [One temporary schema stopped the removal of all](bugs/one-temporary-schema-stops-cleanup.md)
 - [Snapshots of an only member hid its admission of a standby](bugs/only-member-snapshots.md)

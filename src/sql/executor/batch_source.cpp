@@ -13,9 +13,10 @@ constexpr std::size_t kMaxBatchSize = std::size_t{256} << 10;
 // A longer value is not kept for the reuse of its allocation.
 constexpr std::size_t kMaxReusedSize = 4 * kMaxBatchSize / kBatchCapacity;
 
-void clear_row(Value* values, std::size_t column_count) {
+// `values` is null if `column_count` is 0.
+void clear_row(Value* values, std::size_t row, std::size_t column_count) {
   for (std::size_t index = 0; index < column_count; ++index)
-    values[index * kBatchCapacity].assign_null();
+    values[index * kBatchCapacity + row].assign_null();
 }
 
 // Collects the rows of any operator.
@@ -32,7 +33,7 @@ class RowSourceAdapter final : public BatchSource {
     // The input expects its current row in the slots.
     if (row_count_ > 0) load_batch_row(columns_, row_count_ - 1, slot_values_);
     for (std::size_t row = 0; row < row_count_ && row_count_ < kBatchCapacity; ++row)
-      clear_row(values_ + row, slots_.size());
+      clear_row(values_, row, slots_.size());
     std::size_t size = 0;
     for (row_count_ = 0; row_count_ < kBatchCapacity && size < kMaxBatchSize; ++row_count_) {
       is_finished_ = !input_.read_next();
@@ -75,7 +76,7 @@ class TableSource final : public BatchSource {
 
   RowIndexes read_batch() override {
     for (const std::size_t row : std::exchange(large_rows_, {}))
-      clear_row(values_ + row, slots_.size());
+      clear_row(values_, row, slots_.size());
     std::size_t row_count = 0;
     for (std::size_t size = 0;
          !is_finished_ && row_count < kBatchCapacity && size < kMaxBatchSize;) {
