@@ -78,7 +78,9 @@ class ShardAdministrator {
     if (std::ranges::count(get_entry().list_active_pairs(), pair_id) > 0) return;
     const bool has_archive = check_has_no_site(admin_options_, fleet_, pair_id).archive.has_value();
     std::vector<PairId> pair_ids = get_entry().pair_ids;
-    if (pair_ids.back() != pair_id) {
+    // After a restore, the shard map has the former id of such a pair.
+    const bool is_joining = pair_ids.back() == pair_id;
+    if (!is_joining) {
       pair_ids.push_back(pair_id);
       join_pair(pair_ids, std::string(kSigningKeySize, 'x'), "ROLLBACK");
       check_session_defaults(pair_id);
@@ -87,7 +89,8 @@ class ShardAdministrator {
     const std::string key = run_query(
         fmt::format("SELECT holdfast_add_pair('{}')", static_cast<std::int64_t>(pair_id)));
     const ShardMap map = fetch_map();
-    if (map.pairs.size() != pair_ids.size() || map.pairs.back().added_id != pair_id)
+    if (map.pairs.size() != pair_ids.size() ||
+        (!is_joining && map.pairs.back().added_id != pair_id))
       throw std::runtime_error("the pairs of the database have changed; repeat the command");
     join_pair(pair_ids, key, "COMMIT");
     publish_pairs(pair_ids);  // Work for the pair waits until its gateway knows it.

@@ -3,6 +3,7 @@
 import signal
 import subprocess
 import tomllib
+from contextlib import suppress
 
 import pytest
 from archive_tools import Archive
@@ -96,7 +97,6 @@ def test_restore_cancels_an_unfinished_addition(growing_cluster, create_cluster,
     check_seats(restored)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the shard map has the pair's former id")
 def test_unfinished_addition_can_be_repeated_after_a_restore(growing_cluster, tmp_path):
     cluster, archive = growing_cluster, Archive(tmp_path / "archive")
     for name in "pair1", "pair2":
@@ -115,7 +115,6 @@ def test_unfinished_addition_can_be_repeated_after_a_restore(growing_cluster, tm
         check_seats(restored)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a pair demands all pairs of its own shard map")
 def test_pair_that_has_lost_a_removal_joins_after_a_restore(
     create_database, create_cluster, tmp_path
 ):
@@ -127,7 +126,18 @@ def test_pair_that_has_lost_a_removal_joins_after_a_restore(
         run_command(source, "backup", f"--pair={path.stem}", "--output", path)
     restored = create_cluster(pairs=2, spares=0, buffer_pool="64MB", backups=paths)
     arguments = ["create", "--restored", "--pairs", "pair1", "pair2"]
-    change_database(restored, *arguments, expected_error="holdfast_repair_pair(2, 1)")
+    change_database(restored, *arguments, expected_error="refuses statements")
+    connection = restored.open_connection(dbname="rail")
+    connection.execute("SET holdfast.compare_catalogs = off")
+    connection.execute("SELECT holdfast_repair_pair(2, 1)")
+
+    def is_serving():
+        connection.execute("SELECT holdfast_accept_lost_rows()")
+        with suppress(errors.ObjectNotInPrerequisiteState):
+            with restored.open_connection(dbname="rail") as reader:
+                return reader.execute("SELECT count(*) FROM seats")
+
+    wait_until(is_serving)
 
 
 def test_damaged_restore_point_of_another_pair_is_ignored(create_database, tmp_path):

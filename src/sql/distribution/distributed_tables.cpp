@@ -11,6 +11,7 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/ddl/used_objects.h"
 #include "sql/distribution/map_changes.h"
+#include "sql/distribution/pair_fence.h"
 #include "sql/distribution/query_splitter.h"
 #include "sql/distribution/shared_state.h"
 #include "sql/executor/table_scanner.h"
@@ -197,8 +198,10 @@ Value join_database(Arguments arguments, const CallContext& call) {
       const auto is_listed = [&](PairIndex pair) {
         return to_integer(pair) < ids.size() && membership.pair_ids[to_integer(pair)] != PairId{};
       };
-      // A removed pair's map is outdated.
+      // A removed pair's map is outdated. So may be that of a pair that was unverified before the
+      // restore, and its comparison then reports that.
       const bool has_all_pairs = map.has_state(stored->member.own_pair, PairState::kRemoved) ||
+                                 !was_pair_verified(access.get_manager().versions) ||
                                  (ids.size() <= stored_ids.size() &&
                                   std::ranges::all_of(map.list_active_pairs(), is_listed));
       if (stored->member.own_pair != membership.member.own_pair ||
