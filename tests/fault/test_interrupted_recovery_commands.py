@@ -25,7 +25,8 @@ def run_until_renamed(path, *arguments):
 
 def trace_synced_paths(trace_path, *arguments):
     """Run holdfast, and return the paths that it has synced, without its children."""
-    options = ["-y", "-o", trace_path, "-etrace=fsync"]
+    # LeakSanitizer cannot run in a traced process.
+    options = ["-y", "-o", trace_path, "-etrace=fsync", "-ELSAN_OPTIONS=detect_leaks=0"]
     subprocess.run(["strace", *options, HOLDFAST_PROGRAM, *map(str, arguments)], check=True)
     return re.findall(r"fsync\(\d+<(.*?)>\)", trace_path.read_text())
 
