@@ -567,6 +567,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The EXCEPTION blocks of a restarted statement released too much and too little](bugs/restarted-exception-blocks.md)
 - [A restarted routine took new snapshots](bugs/restarted-routine-takes-new-snapshots.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
+- [A restore to the middle of an addition or of a repair could not continue](bugs/restore-during-a-change-of-pairs.md)
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
 - [A restored database returned sequence values that its rows had](bugs/restore-repeats-sequence-values.md)
 - [Pairs that were restored to different times formed a database](bugs/restore-times-were-not-compared.md)

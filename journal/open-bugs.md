@@ -11,7 +11,7 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 | Pairs that 0.3.0 promoted or restored are not compared at the upgrade | An independent tester (a model) | Not attempted |
 | A restarted routine with a failed block gets 40P01 after two takeovers, or in a cycle across pairs | Reading | [The cause after one takeover](bugs/inherited-wait-closes-cycle.md) is fixed: 4 errors in 381 takeovers before, and none in 296 after. The load that first showed it was not run again. |
 | A deadlock across pairs without a commonly reachable pair | Reading | It needs cut links between several pairs, which only the simulator has, and that has no expected failures. |
-| `last_value` after the loss of an isolated pair; an INSERT behind an outdated shard map; a routine with over 131,072 locks; a gateway's uncounted memory; large bound parameters | Reading | Not attempted |
+| `last_value` after the loss of an isolated pair; an INSERT behind an outdated shard map; a routine with over 131,072 locks; a gateway's uncounted memory; large bound parameters; a restore of a promoted first pair with a drained pair in its map | Reading | Not attempted |
 | A slot whose WAL only failed disks had; a slot without a subscription after the loss of its client and a takeover | Reading | Not attempted |
 | 53100 for over 8 KiB of notifications, or a prepared transaction that only holds locks; a join of pairs with equally changed built-in objects | Reading | Not attempted |
 | A statement that violates both a deferrable unique key and a reference, beside a cascade and triggers, can report 23503 instead of 23505 | 8 of 3,200 generated statements, compared with PostgreSQL 18 | A side effect of [checking in turn](bugs/checks-out-of-turn-with-triggers.md), which removed 140 other differences |
