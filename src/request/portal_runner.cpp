@@ -254,6 +254,8 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
                  .has_row_count = execution.row_count.has_value(),
                  .returns_rows = sink.returns_rows()}};
   description_ = sink.take_description();
+  // Unlike a query, a finished COPY cannot be executed again.
+  if (description_ && description_->copy_format) result.position.returns_rows = false;
   if (execution.state) {
     result.position.view = scope->get_view();
     result.position.query_state = std::move(*execution.state);

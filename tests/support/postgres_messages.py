@@ -11,6 +11,15 @@ def encode_message(message_type, *texts, suffix=b""):
     return message_type + struct.pack("!i", len(body) + 4) + body
 
 
+def encode_execution(statement, portal_name=""):
+    """Return Parse, Bind and Execute of `statement`, which has no parameters."""
+    return (
+        encode_message(b"P", "", statement, suffix=bytes(2))
+        + encode_message(b"B", portal_name, "", suffix=bytes(6))
+        + encode_message(b"E", portal_name, suffix=bytes(4))
+    )
+
+
 def exchange_messages(connection, messages):
     """Send `messages` and Sync. Return the types of the answers before ReadyForQuery."""
     types = b""
