@@ -8,6 +8,7 @@ from change_stream import ChangeStream, get_sqlstate
 from history import REFUSAL_SQLSTATE
 from holdfast_tools.cluster import wait_until
 from node_tools import kill_and_restart, kill_nodes
+from postgres_messages import encode_execution, encode_message, exchange_messages
 from postgres_tools import query_column, query_value, start_call
 from replicated_workload import wait_until_copied
 from subscription_link import CREATE_SALES, Link
@@ -104,6 +105,29 @@ def test_refused_drop_keeps_the_slot(cluster, link, is_prepared):
     drop_subscription()
     assert query_column(link.publisher, LIST_SLOTS) == []
     assert notices == ['dropped replication slot "feed" on publisher']
+
+
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_slot_change_commits_before_sync(link, is_failing):
+    next_messages = encode_execution("SELECT 1 / 0") if is_failing else encode_message(b"H")
+    for statement, names in [(link.statement, ["feed"]), ("DROP SUBSCRIPTION feed", [])]:
+        types = exchange_messages(link.subscriber, encode_execution(statement) + next_messages)
+        assert (types.count(b"C"), types.count(b"E")) == (1, is_failing)
+        assert query_column(link.subscriber, LIST_SUBSCRIPTIONS) == names
+        assert query_column(link.publisher, LIST_SLOTS) == names
+
+
+def test_slot_change_is_refused_later_in_a_pipeline(link):
+    messages = encode_execution("SET application_name = 'a'") + encode_execution(link.statement)
+    assert exchange_messages(link.subscriber, messages + encode_message(b"H")).endswith(b"E")
+    assert query_column(link.publisher, LIST_SLOTS) == []
+
+
+def test_creation_without_a_slot_is_rolled_back_with_its_pipeline(link):
+    creation = encode_execution(f"{link.statement} WITH (connect = false)")
+    types = exchange_messages(link.subscriber, creation + encode_execution("SELECT 1 / 0"))
+    assert (types.count(b"C"), types.count(b"E")) == (1, 1)
+    assert query_column(link.subscriber, LIST_SUBSCRIPTIONS) == []
 
 
 @contextmanager
