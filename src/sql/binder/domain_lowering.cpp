@@ -18,18 +18,20 @@ using enum TypeId;
 // constraint, which is empty for NOT NULL.
 Value report_domain_violation(Arguments arguments, const CallContext& /*context*/) {
   if (arguments[1].is_null() || arguments[1].get_bool()) return arguments[0];
-  const std::string_view domain_name = arguments[2].get_string();
-  const std::string name(arguments[3].get_string());
+  throw_domain_violation(arguments[2].get_string(), arguments[3].get_string());
+}
+
+}  // namespace
+
+void throw_domain_violation(std::string_view domain_name, std::string_view name) {
   if (name.empty())
     throw_sql_error(sqlstate::kNotNullViolation,
                     fmt::format("domain {} does not allow null values", domain_name));
   throw SqlException({.sqlstate = sqlstate::kCheckViolation,
                       .message = fmt::format("value for domain {} violates check constraint \"{}\"",
                                              domain_name, name),
-                      .constraint_name = name});
+                      .constraint_name = std::string(name)});
 }
-
-}  // namespace
 
 ExpressionPtr bind_domain_checks(BinderState& state, ObjectId domain_id, ExpressionPtr value) {
   if (domain_id == kNoObject) return value;

@@ -11,6 +11,8 @@ std::optional<TypeModifier> find_domain_modifier(ObjectId domain_id, CatalogRead
 // Returns the default of `column`, or else that of its domain.
 StoredExpression find_effective_default(const ColumnDefinition& column, CatalogReader& catalog);
 
+// Throws 23514 for the constraint `name`, or 23502 if that is empty.
+[[noreturn]] void throw_domain_violation(std::string_view domain_name, std::string_view name);
 // Returns the internal function that reports a violation.
 const Function& get_domain_check_function();
 

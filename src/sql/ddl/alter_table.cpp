@@ -36,12 +36,20 @@ LockMode get_lock_mode(const std::vector<ast::AlterTableAction>& actions) {
   return mode;
 }
 
-bool needs_domain_validation(const ast::AlterTableAction& action) {
-  if (const auto* addition = std::get_if<ast::AddConstraint>(&action))
-    return addition->constraint.is_validated;
-  const auto* nullability = std::get_if<ast::SetColumnNullability>(&action);
-  return nullability != nullptr ? nullability->is_not_null
-                                : std::holds_alternative<ast::ValidateConstraint>(action);
+// Tests only the constraint that `action` has added or validated: stored values may violate others.
+void validate_altered_domain(CatalogEditor& editor, const TableDefinition& old_domain,
+                             const ast::AlterTableAction& action) {
+  // A copy, because a constraint's routine can run DDL.
+  const TableDefinition domain(editor.edit_table(old_domain.id));
+  if (domain.columns[0].is_not_null && !old_domain.columns[0].is_not_null)
+    validate_domain_constraint(editor, domain, nullptr);
+  const auto* validation = std::get_if<ast::ValidateConstraint>(&action);
+  for (const CheckDefinition& check : domain.checks) {
+    const bool is_new = std::ranges::count(old_domain.checks, check.id, &CheckDefinition::id) == 0;
+    if (validation != nullptr ? check.name == validation->constraint_name
+                              : is_new && check.is_validated)
+      validate_domain_constraint(editor, domain, &check);
+  }
 }
 
 // ALTER TABLE accepts any relation, as in PostgreSQL.
@@ -169,11 +177,12 @@ void alter_table(CatalogEditor& editor, const ast::AlterTable& statement) {
         editor.open_reader().get_declared_kind(*entry) != RelationKind::kTable &&
         entry->kind < RelationKind::kCompositeType)
       throw_wrong_kind(entry->name, RelationKind::kTable);
-    run_hierarchy_actions(editor, editor.edit_table(entry->id, mode), statement.actions,
-                          statement.name.is_only);
+    TableDefinition& table = editor.edit_table(entry->id, mode);
+    std::optional<TableDefinition> old_domain;
+    if (entry->kind == RelationKind::kDomain) old_domain = table;
+    run_hierarchy_actions(editor, table, statement.actions, statement.name.is_only);
+    if (old_domain) validate_altered_domain(editor, *old_domain, statement.actions.front());
   }
-  if (entry->kind == RelationKind::kDomain && needs_domain_validation(statement.actions.front()))
-    validate_domain_values(editor, editor.edit_table(entry->id));
   for (const ast::TuningAction& action : statement.tuning_actions) {
     check_tuning_action(editor, *entry, action);
   }

@@ -116,7 +116,8 @@ class ActionRunner {
       compute_column({number, bind_generation(editor_, table_, number)});
     } else {
       fill_new_column(table_.get_column(number));
-      if (table_.get_column(number).domain_id != kNoObject) validate_domain_values(editor_, table_);
+      if (table_.get_column(number).domain_id != kNoObject)
+        validate_column_domain(editor_, table_, number);
     }
     for (auto* groups : {&column_constraints_[Pass::kKey], &column_constraints_[Pass::kAddition]}) {
       groups->emplace_back();

@@ -6,6 +6,7 @@
 
 #include "common/digest.h"
 #include "sql/binder/definition_binder.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/index_versions.h"
@@ -124,6 +125,25 @@ StatementPlanPtr remove_domain_checks(const StatementPlanPtr& plan) {
   auto result = std::make_shared<StatementPlan>(*plan);
   result->root.plan = std::move(root);
   return result;
+}
+
+// Locks each table with a column of `domain`, or of a domain over it, and visits that column.
+void visit_domain_columns(CatalogEditor& editor, const TableDefinition& domain,
+                          absl::FunctionRef<void(const TableDefinition&, ColumnNumber)> visit) {
+  reject_domain_in_stored_record(domain, editor.open_reader());
+  std::vector<DependencyEntry> entries = editor.open_reader().list_dependents(domain.id);
+  // A constraint's routine can observe the order, and the entries' keys do not sort by id.
+  std::ranges::sort(entries, {}, [](const DependencyEntry& entry) {
+    return std::pair(entry.table_id, entry.dependent_column);
+  });
+  for (const DependencyEntry& entry : entries) {
+    if (entry.dependent_kind != DependentKind::kColumn) continue;
+    const CatalogEditor::ReferenceScope references(editor);
+    const TableDefinition& table = editor.edit_table(entry.table_id, LockMode::kShare);
+    if (table.get_column(entry.dependent_column).domain_id != domain.id) continue;
+    if (table.kind == RelationKind::kDomain) visit_domain_columns(editor, table, visit);
+    if (table.kind == RelationKind::kTable) visit(table, entry.dependent_column);
+  }
 }
 
 }  // namespace
@@ -252,26 +272,42 @@ void validate_check(CatalogEditor& editor, const TableDefinition& table,
   }
 }
 
-void validate_domain_values(CatalogEditor& editor, const TableDefinition& table) {
-  if (table.kind == RelationKind::kDomain) {
-    reject_domain_in_stored_record(table, editor.open_reader());
-    std::vector<DependencyEntry> entries = editor.open_reader().list_dependents(table.id);
-    // A constraint's routine can observe the order, and the entries' keys do not sort by id.
-    std::ranges::sort(entries, {}, &DependencyEntry::table_id);
-    for (const DependencyEntry& entry : entries) {
-      const CatalogEditor::ReferenceScope references(editor);
-      if (entry.dependent_kind == DependentKind::kColumn)
-        validate_domain_values(editor, editor.edit_table(entry.table_id, LockMode::kShare));
-    }
-  }
+void validate_column_domain(CatalogEditor& editor, const TableDefinition& table,
+                            ColumnNumber number) {
   if (table.kind != RelationKind::kTable) return;
-  const WritePlanPtr plan = bind_storage_plan(editor, table, nullptr);
+  const WritePlanPtr plan = limit_domain_checks(*bind_storage_plan(editor, table, nullptr),
+                                                std::array{ColumnConversion{.number = number}});
   StatementRuntime runtime(editor.get_context());
   Evaluator evaluator(runtime, plan->slot_count);
   for (TableScanner scanner = open_table_scanner(editor, table); scanner.read_next();) {
     evaluator.load_table_row(scanner.get_row());
     for (const ExpressionPtr& check : plan->domain_checks) evaluator.evaluate_expression(*check);
   }
+}
+
+void validate_domain_constraint(CatalogEditor& editor, const TableDefinition& domain,
+                                const CheckDefinition* check) {
+  visit_domain_columns(editor, domain, [&](const TableDefinition& table, ColumnNumber number) {
+    const StandaloneExpression condition =
+        check == nullptr ? StandaloneExpression{}
+                         : bind_stored_expression(check->expression,
+                                                  {.construct = "check constraints",
+                                                   .table = &domain,
+                                                   .target_type = TypeId::kBool},
+                                                  editor.open_binding_context());
+    StatementRuntime runtime(editor.get_context());
+    Evaluator evaluator(runtime, std::max<std::size_t>(condition.slot_count, 1));
+    for (TableScanner scanner = open_table_scanner(editor, table); scanner.read_next();) {
+      const Value& value = scanner.get_row()[get_column_index(number)];
+      if (check == nullptr) {
+        if (value.is_null()) throw_domain_violation(domain.name, "");
+        continue;
+      }
+      evaluator.load_table_row({&value, 1});
+      const Value result = evaluator.evaluate_expression(*condition.expression);
+      if (!result.is_null() && !result.get_bool()) throw_domain_violation(domain.name, check->name);
+    }
+  });
 }
 
 void validate_foreign_key(CatalogEditor& editor, const TableDefinition& table,

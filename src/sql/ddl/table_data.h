@@ -48,7 +48,11 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
 
 // Reads the latest rows. Throws 40001 if a transaction snapshot has other ones.
 TableScanner open_table_scanner(CatalogEditor& editor, const TableDefinition& table);
-// Tests the domains of the columns of `table`, or if it is a domain, of the tables that use it.
-void validate_domain_values(CatalogEditor& editor, const TableDefinition& table);
+// Tests every constraint of the domain of the column `number`.
+void validate_column_domain(CatalogEditor& editor, const TableDefinition& table,
+                            ColumnNumber number);
+// Tests `check`, or NOT NULL if that is null, on the stored values of `domain`.
+void validate_domain_constraint(CatalogEditor& editor, const TableDefinition& domain,
+                                const CheckDefinition* check);
 
 }  // namespace holdfast::sql
