@@ -11,4 +11,10 @@ A dump named the base types in `CREATE OPERATOR` and as an aggregate's `STYPE`, 
 
 **Cost.** A construct that calls no declared operator, such as `NULLIF`, a simple `CASE` or `JOIN ... USING`, now gives 0A000 for such operands, as for those of any other declared operator. Stored views and constraints keep the operator that they had chosen.
 
-**Tests.** `domain_operators.18.sql`, and `user_operators.sql` in the dump tests.
+**A regression of that fix**, found by another tester (a model). Partitions, `LIKE`, `INHERITS`, type changes, `REFRESH` and SQL bodies print a tree and resolve the text again. A cast from a domain to its base type
+leaves no node, so `a::text = b::text` became `a = b`, and took the declared operator. The printer now casts the operands of a built-in operator to the base type if an operator of that name on a domain over it is visible,
+and those of a declared operator to its domains. A SQL body is printed without a search path, so that search uses the path of its execution.
+
+**Remaining.** `= ANY` with an untyped array and PL/pgSQL's simple `CASE` ignore the operator. No fix was attempted. `test_known_differences.py` has both.
+
+**Tests.** `domain_operators.18.sql`, `copied_domain_operators.18.sql`, and `user_operators.sql` in the dump tests.

@@ -95,7 +95,9 @@ CompiledPtr compile_as_callee(sql::RoutinePtr definition, const CallSignature& s
   sql::CatalogReader names(naming_context, mode);
   if (definition->body_form != sql::BodyForm::kString) {
     const auto printed = std::make_shared<sql::RoutineDefinition>(*definition);
-    printed->body = sql::format_body_statements(*definition, {names, naming_context});
+    printed->body = sql::format_body_statements(
+        *definition,
+        {.catalog = names, .execution = naming_context, .resolving_catalog = &catalog});
     definition = printed;
   }
   CompiledPtr routine = compile_routine(definition, signature, catalog, context);

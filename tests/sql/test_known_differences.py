@@ -19,6 +19,13 @@ DOCUMENTS = """CREATE TABLE documents (words tsvector) PARTITION BY RANGE (words
 COLLATIONS = """CREATE TABLE stations (name text, code text COLLATE "C");
     INSERT INTO stations VALUES ('é', 'é');
     CREATE TABLE labels AS SELECT CASE WHEN true THEN name ELSE code END AS label FROM stations"""
+UNVALIDATED = """CREATE DOMAIN seat AS int; CREATE TABLE tickets AS SELECT 500::seat AS number;
+    ALTER DOMAIN seat ADD CHECK (VALUE < 100) NOT VALID"""
+OPERATOR = """CREATE DOMAIN code AS text;
+    CREATE FUNCTION is_equal(code, code) RETURNS bool RETURN lower($1) = lower($2);
+    CREATE OPERATOR = (LEFTARG = code, RIGHTARG = code, FUNCTION = is_equal)"""
+SIMPLE_CASE = """CREATE FUNCTION is_first(value code) RETURNS bool LANGUAGE plpgsql
+    AS $$BEGIN CASE value WHEN 'a' THEN RETURN true; ELSE RETURN false; END CASE; END$$"""
 
 CASES = {
     "domain_in_a_created_column": (COLUMN, "INSERT INTO fares VALUES ('{1.234}')", "TABLE fares"),
@@ -31,6 +38,13 @@ CASES = {
     "collation_of_a_constant_case": (COLLATIONS, "SELECT upper(label) FROM labels"),
     "unread_json_surrogate": (r"""SELECT '"\ud800"'::json ->> 0""",),
     "day_of_the_year": ("SELECT date '2020-002'",),
+    "julian_day": ("SELECT date 'J2458851'",),
+    "midnight_as_allballs": ("SELECT time 'allballs'",),
+    "daylight_saving_keyword": ("SELECT timestamptz '2020-01-02 10:00:01 MET DST'",),
+    "inserted_value_of_the_domain": (UNVALIDATED, "INSERT INTO tickets TABLE tickets"),
+    "assigned_value_of_the_domain": (UNVALIDATED, "UPDATE tickets SET number = number"),
+    "domain_operator_with_an_array": (OPERATOR, "SELECT 'A'::code = ANY ('{a}')"),
+    "domain_operator_in_a_case_statement": (OPERATOR, SIMPLE_CASE, "SELECT is_first('A')"),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
     "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),
 }

@@ -21,6 +21,8 @@ struct DeparseContext {
   ExecutionContext& execution;    // Its settings format the constants.
   bool is_pretty = false;         // Omits the parentheses that precedence makes redundant.
   bool has_trigger_rows = false;  // The columns are OLD and NEW, which are printed as relations.
+  // If not null, has the search path with which the text will be resolved, instead of `catalog`.
+  CatalogReader* resolving_catalog = nullptr;
 };
 
 // `table` has the columns that `expression` reads. An empty `expression` gives an empty result.

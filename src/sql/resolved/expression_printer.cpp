@@ -47,6 +47,16 @@ void append_comparisons(const ResolvedPtr& condition, ResolvedList& comparisons)
     append_comparisons(argument, comparisons);
 }
 
+// Returns whether a visible operator `name` has a parameter with a domain over `base_type`.
+bool has_domain_operator(std::string_view name, TypeId base_type, CatalogReader& catalog) {
+  return std::ranges::any_of(find_routines("", name, catalog), [&](const RoutinePtr& routine) {
+    return routine->kind == RoutineKind::kOperator &&
+           std::ranges::any_of(routine->parameters, [&](const RoutineParameter& parameter) {
+             return parameter.domain_id != kNoObject && parameter.type_id == base_type;
+           });
+  });
+}
+
 class NodePrinter {
  public:
   NodePrinter(TreePrinter& printer, const ResolvedExpression& expression)
@@ -162,12 +172,8 @@ class NodePrinter {
     if (const ResolvedPtr adapted = adapt_to_present_fields(expression_, printer_.context.catalog))
       return print_expression(printer_, adapted);
     if (node.domain_id != kNoObject) {
-      CatalogReader& catalog = printer_.context.catalog;
       print_operation([&] { print_operand(expression_, 0); });
-      return printer_.append_text(
-          "::",
-          format_relation_name(
-              make_relation_entry(*get_relation_definition(node.domain_id, catalog)), catalog));
+      return print_domain_label(node.domain_id);
     }
     const auto* constant = arguments_[0]->find_node<resolved::Constant>();
     if (constant != nullptr && (arguments_[0]->type.id == expression_.type.id ||
@@ -214,7 +220,8 @@ class NodePrinter {
 
   void operator()(const resolved::NullIf& /*node*/) {
     printer_.append_text("NULLIF(");
-    print_expression(printer_, arguments_[0]);
+    print_without_domain("=", arguments_[0], kShow,
+                         [&] { print_expression(printer_, arguments_[0]); });
     printer_.append_text(", ");
     print_compared_value(*arguments_[1], 1);
     printer_.append_text(")");
@@ -267,7 +274,9 @@ class NodePrinter {
     printer_.break_line();
     printer_.append_text("CASE ");
     printer_.indentation += kBranchIndentation;
-    if (node.has_operand) print_expression(printer_, arguments_[0]);
+    if (node.has_operand)
+      print_without_domain("=", arguments_[0], kShow,
+                           [&] { print_expression(printer_, arguments_[0]); });
     for (std::size_t index = node.has_operand ? 1 : 0; index + 1 < arguments_.size(); index += 2) {
       const ResolvedPtr& condition = arguments_[index];
       printer_.break_line();
@@ -369,6 +378,13 @@ class NodePrinter {
     printer_.append_text("::", format_value_type(expression_.type, printer_.context.catalog));
   }
 
+  void print_domain_label(ObjectId domain_id) {
+    CatalogReader& catalog = printer_.context.catalog;
+    printer_.append_text(
+        "::", format_relation_name(
+                  make_relation_entry(*get_relation_definition(domain_id, catalog)), catalog));
+  }
+
   template <typename Print>
   void print_operation(const Print& print_content) {
     if (!printer_.context.is_pretty) printer_.append_text("(");
@@ -385,6 +401,44 @@ class NodePrinter {
     if (has_parentheses) printer_.append_text("(");
     print_expression(printer_, operand, implicit_casts);
     if (has_parentheses) printer_.append_text(")");
+  }
+
+  // Calls `print_value`, and adds a cast to the base type if the text could otherwise select an
+  // operator `operator_name` on a domain. A tree keeps no such cast, so `value` may lack a domain
+  // that its text has.
+  template <typename Print>
+  void print_without_domain(std::string_view operator_name, const ResolvedPtr& value,
+                            ImplicitCasts implicit_casts, const Print& print_value) {
+    const ResolvedExpression& node = get_printed_node(printer_, value, implicit_casts);
+    const DeparseContext& context = printer_.context;
+    CatalogReader& catalog =
+        context.resolving_catalog != nullptr ? *context.resolving_catalog : context.catalog;
+    const auto* cast = node.find_node<resolved::Cast>();
+    const bool has_base_type =
+        node.has_node<resolved::Constant>() || (cast != nullptr && cast->domain_id == kNoObject);
+    if (has_base_type || !has_domain_operator(operator_name, node.type.id, catalog))
+      return print_value();
+    printer_.append_text("(");
+    print_value();
+    printer_.append_text(")::", format_value_type(node.type, context.catalog));
+  }
+
+  // `call` applies a built-in operator, possibly to an array.
+  void print_operator_operand(const ResolvedExpression& call, std::size_t index,
+                              ImplicitCasts implicit_casts) {
+    const auto* array_comparison = call.find_node<resolved::ArrayComparison>();
+    const Function& function = array_comparison != nullptr
+                                   ? get_function(array_comparison->function_id)
+                                   : get_callee(call);
+    print_without_domain(function.name, call.arguments[index], implicit_casts,
+                         [&] { print_operand(call, index, implicit_casts); });
+  }
+
+  void print_compared_element(const ResolvedExpression& comparison, std::size_t index,
+                              ImplicitCasts implicit_casts) {
+    const ResolvedPtr& value = comparison.arguments[index];
+    print_without_domain(get_callee(comparison).name, value, implicit_casts,
+                         [&] { print_list_element(printer_, value, implicit_casts); });
   }
 
   // Prints the operands of `call`, with `symbol` before the last.
@@ -404,7 +458,7 @@ class NodePrinter {
     print_operation([&] {
       for (std::size_t index = 0; index <= last_index; ++index) {
         if (index == last_index) printer_.append_text(index > 0 ? " " : "", symbol, " ");
-        print_operand(call, index, get_cast_visibility(function, *call.arguments[index]));
+        print_operator_operand(call, index, get_cast_visibility(function, *call.arguments[index]));
       }
     });
   }
@@ -419,13 +473,23 @@ class NodePrinter {
       print_argument(arguments_[0]);
       return print_type_label();
     }
+    const auto print_typed_argument = [&](std::size_t index) {
+      const ResolvedPtr& argument = arguments_[index];
+      const ObjectId domain_id = routine.parameters[index].domain_id;
+      if (domain_id == kNoObject)
+        return print_without_domain(routine.name, argument, kShow,
+                                    [&] { print_argument(argument); });
+      print_argument(argument);
+      if (argument->type.domain_id != domain_id || argument->has_node<resolved::Constant>())
+        print_domain_label(domain_id);
+    };
     printer_.append_text("(");
-    if (arguments_.size() == 2) print_argument(arguments_[0]);
+    if (arguments_.size() == 2) print_typed_argument(0);
     printer_.append_text(
         is_routine_visible(routine, printer_.context.catalog)
             ? fmt::format(" {} ", routine.name)
             : fmt::format(" OPERATOR({}.{}) ", format_identifier(routine.schema), routine.name));
-    print_argument(arguments_.back());
+    print_typed_argument(arguments_.size() - 1);
     printer_.append_text(")");
   }
 
@@ -490,8 +554,9 @@ class NodePrinter {
   }
 
   void print_compared_value(const ResolvedExpression& comparison, std::size_t index) {
-    const ResolvedPtr& value = comparison.arguments[index];
-    print_list_element(printer_, value, get_cast_visibility(get_callee(comparison), *value));
+    print_compared_element(
+        comparison, index,
+        get_cast_visibility(get_callee(comparison), *comparison.arguments[index]));
   }
 
   // Prints the argument at `index` of each of the node's comparisons.
@@ -510,14 +575,14 @@ class NodePrinter {
     if (comparisons.size() > 1) {
       printer_.append_text("ROW(");
       printer_.print_list(comparisons, [&](const ResolvedPtr& comparison) {
-        print_list_element(printer_, comparison->arguments[index], kHide);
+        print_compared_element(*comparison, index, kHide);
       });
       printer_.append_text(")");
     } else if (index == 1 && first.has_node<resolved::ArrayComparison>()) {
       printer_.print_list(strip_implicit_casts(first.arguments[1])->arguments,
                           [&](const ResolvedPtr& element) { print_expression(printer_, element); });
     } else {
-      print_operand(first, index, kHide);
+      print_operator_operand(first, index, kHide);
     }
   }
 
@@ -525,8 +590,8 @@ class NodePrinter {
   void print_quantifier(ast::Subquery::Kind kind) {
     if (arguments_.size() == 1) {
       const ResolvedExpression& comparison = *arguments_[0];
-      print_operand(comparison, 0,
-                    get_cast_visibility(get_callee(comparison), *comparison.arguments[0]));
+      print_operator_operand(comparison, 0,
+                             get_cast_visibility(get_callee(comparison), *comparison.arguments[0]));
     } else {
       print_compared_row(0);
     }
