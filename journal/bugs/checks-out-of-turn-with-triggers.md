@@ -14,6 +14,9 @@ if a cascade started from the table or had written the row.
 That left two of 3,200 generated statements with another outcome than in PostgreSQL, which checks a row that a cascade has updated again in the turn of that update.
 An action now checks all references of a row that its transaction has already written.
 
+**A regression of that fix**, found by an independent tester (a model). With any trigger, a valid update of all keys under a self-referencing cascade gave 23503 if a row's key sorted before its parent's.
+PostgreSQL updates in the order of insertion, so the parent's cascade comes first there. A reference is now checked last if a later action of its foreign key is queued.
+
 **Remaining.** Of those statements with cascades and triggers, 140 differed before and 8 do now. They fail with another of their two violations, because the unique key of such a row is checked last.
 
 **Cost.** In a table with triggers, a second index search for each possible conflict, and one more read for each row that an action updates.

@@ -358,9 +358,12 @@ void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
   for (const ColumnNumber number : definition.referenced_columns) {
     if (is_update) append_stored_value(check.subject, new_row[get_column_index(number)]);
   }
-  if ((is_update ? definition.on_update : definition.on_delete) == ReferentialAction::kNoAction) {
+  const ReferentialAction action = is_update ? definition.on_update : definition.on_delete;
+  if (action == ReferentialAction::kNoAction) {
     schedule_check(definition, check, pending_actions_);
   } else {
+    if (action != ReferentialAction::kRestrict && !foreign_key.referencing_table->triggers.empty())
+      last_action_indexes_[definition.id] = pending_actions_.get_row_count();
     pending_actions_.append_row(encode_value(check));
   }
 }
@@ -399,6 +402,11 @@ void ForeignKeyEnforcer::queue_row_conflicts(RowBuffer& queue) {
 bool ForeignKeyEnforcer::is_check_superseded(const ForeignKeyCheck& check,
                                              std::size_t action_index) {
   using enum ForeignKeyCheck::Kind;
+  // Rows are written in key order, so a row can precede the one that it references.
+  if (const auto last_action = last_action_indexes_.find(check.constraint_id);
+      check.kind == kReferencingRow && last_action != last_action_indexes_.end() &&
+      last_action->second > action_index)
+    return true;
   if (action_updates_.empty() || (check.kind != kReferencingRow && check.kind != kIndexEntry))
     return false;
   if (action_updates_.size() >= kMaxActionUpdateCount) return true;
@@ -456,6 +464,7 @@ void ForeignKeyEnforcer::finish_statement() {
     pending_actions_.clear();
     pending_checks_.clear();
     action_updates_.clear();
+    last_action_indexes_.clear();
     revalidated_constraint_ids_.clear();
   }
   ++statement_number_;

@@ -95,7 +95,7 @@ class ForeignKeyEnforcer {
                       RowBuffer& queue);
   void queue_row_conflicts(RowBuffer& queue);
   // Returns whether an action may have updated the row of `check` since that was queued at
-  // `action_index`. A further action may then still make the row valid.
+  // `action_index`, or one of its foreign key is pending. An action may then make the row valid.
   bool is_check_superseded(const ForeignKeyCheck& check, std::size_t action_index);
   void run_action(const ForeignKeyCheck& check, ObjectUseScope& written_tables);
   void write_referencing_rows(const ForeignKeyCheck& check, ObjectUseScope& written_tables);
@@ -115,6 +115,8 @@ class ForeignKeyEnforcer {
   std::vector<std::string> row_conflicts_;  // Encoded checks of the row that is being written.
   // By table id and row key: the size of `pending_actions_` at the row's last update by an action.
   std::map<std::pair<ObjectId, std::string>, std::size_t> action_updates_;
+  // By foreign key of a table with triggers: the index in `pending_actions_` of its last action.
+  std::map<ObjectId, std::size_t> last_action_indexes_;
   std::map<ObjectId, std::shared_ptr<OpenTable>> open_tables_;
   std::set<ObjectId> revalidated_constraint_ids_;
   std::uint64_t statement_number_ = 1;

@@ -45,3 +45,16 @@ CREATE TRIGGER "Earlier" AFTER UPDATE ON wagons FOR EACH ROW WHEN (NEW.previous 
 INSERT INTO wagons VALUES (1, 1)
 UPDATE wagons SET id = 2, train = 90
 TABLE wagons
+-- A row whose key sorts before that of its parent is checked after the parent's cascade.
+CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
+CREATE TABLE categories (name text PRIMARY KEY, parent text REFERENCES categories ON UPDATE CASCADE)
+CREATE TRIGGER keep BEFORE UPDATE ON categories FOR EACH ROW EXECUTE FUNCTION keep_row()
+INSERT INTO categories VALUES ('fruit', NULL), ('apple', 'fruit'); UPDATE categories SET name = upper(name)
+SELECT * FROM categories ORDER BY name
+UPDATE categories SET name = lower(name), parent = 'missing'
+CREATE TABLE groups (name text PRIMARY KEY, parent text REFERENCES groups ON UPDATE SET NULL) PARTITION BY LIST (name)
+CREATE TABLE all_groups PARTITION OF groups DEFAULT
+CREATE TRIGGER keep AFTER UPDATE ON all_groups FOR EACH ROW EXECUTE FUNCTION keep_row()
+INSERT INTO groups VALUES ('vegetable', NULL), ('fruit', NULL), ('apple', 'fruit')
+UPDATE groups SET name = upper(name), parent = CASE name WHEN 'apple' THEN 'vegetable' END
+SELECT * FROM groups ORDER BY name
