@@ -15,6 +15,8 @@ A dump named the base types in `CREATE OPERATOR` and as an aggregate's `STYPE`, 
 leaves no node, so `a::text = b::text` became `a = b`, and took the declared operator. The printer now casts the operands of a built-in operator to the base type if an operator of that name on a domain over it is visible,
 and those of a declared operator to its domains. A SQL body is printed without a search path, so that search uses the path of its execution.
 
-**Remaining.** `= ANY` with an untyped array and PL/pgSQL's simple `CASE` ignore the operator. No fix was attempted. `test_known_differences.py` has both.
+`= ANY` silently used the built-in operator. It now gives 0A000, as for any other declared operator.
+
+**Remaining.** PL/pgSQL's simple `CASE` ignores the operator, because its hidden variable has no domain. No fix was attempted. `test_known_differences.py` has the case.
 
 **Tests.** `domain_operators.18.sql`, `copied_domain_operators.18.sql`, and `user_operators.sql` in the dump tests.

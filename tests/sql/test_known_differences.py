@@ -43,7 +43,6 @@ CASES = {
     "daylight_saving_keyword": ("SELECT timestamptz '2020-01-02 10:00:01 MET DST'",),
     "inserted_value_of_the_domain": (UNVALIDATED, "INSERT INTO tickets TABLE tickets"),
     "assigned_value_of_the_domain": (UNVALIDATED, "UPDATE tickets SET number = number"),
-    "domain_operator_with_an_array": (OPERATOR, "SELECT 'A'::code = ANY ('{a}')"),
     "domain_operator_in_a_case_statement": (OPERATOR, SIMPLE_CASE, "SELECT is_first('A')"),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
     "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),

@@ -88,6 +88,18 @@ def test_unimplemented_expression_is_reported_as_such(server_uris, statement):
             connection.execute(statement)
 
 
+@pytest.mark.parametrize("array", ["'{a}'", "ARRAY['a'::code]"])
+def test_array_comparison_does_not_ignore_an_operator_on_a_domain(server_uris, array):
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute(
+            """CREATE DOMAIN code AS varchar;
+            CREATE FUNCTION is_equal(code, code) RETURNS bool RETURN lower($1) = lower($2);
+            CREATE OPERATOR = (LEFTARG = code, RIGHTARG = code, FUNCTION = is_equal)"""
+        )
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(f"SELECT 'A'::code = ANY ({array})")
+
+
 def test_values_has_the_column_limit_of_a_query(servers):
     for column_count in (1664, 1665):
         servers.compare_statement(f"VALUES ({', '.join(['1'] * column_count)})")

@@ -239,7 +239,7 @@ class NodePrinter {
     const Function& function = get_function(node.function_id);
     const ImplicitCasts array_casts = get_cast_visibility(function, *arguments_[1]);
     print_operation([&] {
-      print_operand(expression_, 0, get_cast_visibility(function, *arguments_[0]));
+      print_operator_operand(expression_, 0, get_cast_visibility(function, *arguments_[0]));
       printer_.append_text(" ", format_operator_name(function), node.is_all ? " ALL (" : " ANY (");
       print_expression(printer_, arguments_[1], array_casts);
       // Without the cast, the operator would be applied to each row of the subquery.

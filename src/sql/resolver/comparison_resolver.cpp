@@ -362,8 +362,13 @@ ResolvedPtr resolve_in_list(NameScope& scope, const ast::InList& node, ast::Loca
 ResolvedPtr resolve_array_comparison(NameScope& scope, const ast::ArrayComparison& node,
                                      ast::Location location) {
   const ResolvedPtr left = resolve_expression(scope, *node.left);
-  return make_array_comparison(scope.state, node.operator_name, node.is_all, left,
-                               resolve_expression(scope, *node.array), location);
+  const ResolvedPtr array = resolve_expression(scope, *node.array);
+  ValueType element_type{.domain_id = array->type.element_domain_id};
+  element_type.id =
+      is_array_type(array->type.id) ? get_element_type(array->type.id) : array->type.id;
+  reject_domain_operator(scope.state, node.operator_name,
+                         {left, make_resolved(resolved::Constant{}, element_type)}, location);
+  return make_array_comparison(scope.state, node.operator_name, node.is_all, left, array, location);
 }
 
 ResolvedPtr resolve_subquery(NameScope& scope, const ast::Subquery& node, ast::Location location) {

@@ -6,7 +6,7 @@ INSERT INTO codes VALUES (1, 'a', 'A', 'a', 'A'), (1, 'A', 'A', 'A', 'A')
 CREATE TABLE parent (id int, a code, b code, CHECK (a = b)) PARTITION BY LIST (id)
 CREATE TABLE checked (a code, b code, is_same bool GENERATED ALWAYS AS (a::text = b::text) STORED, CHECK (a::text IS NOT DISTINCT FROM b::text))
 CREATE UNIQUE INDEX ON codes (id) WHERE a::text = b::text
-CREATE MATERIALIZED VIEW matches AS SELECT a = b AS plain, a::text = b::text AS casts, c = d AS short, c::varchar = d::varchar AS short_casts, NULLIF(a::text, b::text), CASE a::text WHEN b::text THEN 1 END AS simple_case, a::text IN (b::text, 'z') AS list, a::text IN ('y', 'z') AS constants, a::text IN (SELECT b::text FROM codes) AS subquery, (id, a::text) = (id, b::text) AS row_values, (id, a::text) IN ((id, b::text), (2, 'z')) AS row_list, a::text BETWEEN b::text AND b::text AS within FROM codes
+CREATE MATERIALIZED VIEW matches AS SELECT a = b AS plain, a::text = b::text AS casts, c = d AS short, c::varchar = d::varchar AS short_casts, NULLIF(a::text, b::text), CASE a::text WHEN b::text THEN 1 END AS simple_case, a::text IN (b::text, 'z') AS list, a::text IN ('y', 'z') AS constants, a::text = ANY (ARRAY[b]::text[]) AS elements, a = ANY (ARRAY[b]) AS domain_elements, a::text IN (SELECT b::text FROM codes) AS subquery, (id, a::text) = (id, b::text) AS row_values, (id, a::text) IN ((id, b::text), (2, 'z')) AS row_list, a::text BETWEEN b::text AND b::text AS within FROM codes
 CREATE FUNCTION is_identical(a code, b code) RETURNS bool RETURN a::text = b::text
 SELECT is_identical('a', 'A')
 CREATE FUNCTION is_equal(code, code) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT lower($1) = lower($2)'
@@ -38,3 +38,6 @@ REFRESH MATERIALIZED VIEW first_letters
 TABLE first_letters
 CREATE FUNCTION is_first(a code) RETURNS bool RETURN a = 'a'
 SELECT is_first('A')
+CREATE TABLE short_letters (c short_code CHECK (c = 'a')) PARTITION BY LIST (c)
+CREATE TABLE all_short_letters PARTITION OF short_letters DEFAULT
+INSERT INTO short_letters VALUES ('A')
