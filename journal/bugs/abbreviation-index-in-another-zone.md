@@ -10,6 +10,9 @@ moved the row's entry, which gave 23505 or later admitted a duplicate. A transac
 **Fix.** An update that changes neither the row's key nor a column of the index keeps the entry. The check compares the count and a checksum of the rows that the entries refer to.
 A transaction that does not find the computed old entries in a new index scans it once for those rows.
 
+Another tester (a model) found two gaps in that scan. It also replaced the entry of a row whose indexed columns were unchanged, which admitted a duplicate. And it missed a row that satisfied the predicate only in the
+zone of the build. The catch-up now keeps the first, and scans for the second.
+
 **Cost.** That scan. The check does not verify the keys of such an index, because the writer's zone is not stored.
 
-**Tests.** `tests/sql/scripts/abbreviations_across_sessions.18.sql`, `test_entries_of_a_build_in_another_zone_are_replaced`, and `ComparesTheRowKeysOfAnIndexOnAZoneAbbreviation`.
+**Tests.** `tests/sql/scripts/abbreviations_across_sessions.18.sql`, `test_entries_of_a_build_in_another_zone_are_replaced` and the test after it, and `ComparesTheRowKeysOfAnIndexOnAZoneAbbreviation`.

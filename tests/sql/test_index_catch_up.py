@@ -162,3 +162,40 @@ def test_entries_of_a_build_in_another_zone_are_replaced(create_cluster):
     writer.execute("COMMIT")
     builder.execute("INSERT INTO runs VALUES (4, '2027-01-01'), (5, '2027-01-02')")
     assert query_value(builder, "SELECT holdfast_check_table('runs')") == 4
+
+
+LOCAL_KEY = "((departure AT TIME ZONE 'CST'))"
+LOCAL_PREDICATE = "(train) WHERE departure AT TIME ZONE 'CST' >= '2027-01-01'"
+
+
+@pytest.mark.parametrize(
+    "index, write, is_duplicate",
+    [
+        (LOCAL_KEY, "UPDATE runs SET note = 'late'; UPDATE runs SET note = 'early'", True),
+        (LOCAL_KEY, "UPDATE runs SET note = 'late'; UPDATE runs SET departure = 'epoch'", False),
+        (LOCAL_KEY, "UPDATE runs SET departure = 'epoch'; UPDATE runs SET note = 'late'", False),
+        (LOCAL_PREDICATE, "UPDATE runs SET note = 'late'", True),
+        (LOCAL_PREDICATE, "DELETE FROM runs", False),
+    ],
+)
+def test_entry_of_another_zone_lasts_as_long_as_its_inputs(cluster, index, write, is_duplicate):
+    blocker, writer, builder = (cluster.open_connection() for _ in range(3))
+    builder.execute(
+        """SET TIME ZONE 'Asia/Shanghai'; DROP TABLE IF EXISTS runs;
+        CREATE TABLE runs (id int PRIMARY KEY, train int, departure timestamptz, note text);
+        INSERT INTO runs VALUES (1, 7, '2027-01-01 03:00')"""
+    )
+    blocker.execute("BEGIN; LOCK runs IN ROW EXCLUSIVE MODE")
+    build = start_call(builder.execute, f"CREATE UNIQUE INDEX CONCURRENTLY ON runs {index}")
+    cluster.wait_for_lock_waiters(1)
+    writer.execute(
+        f"""SET TIME ZONE 'UTC'; BEGIN; {write}; INSERT INTO runs VALUES (3, 8, '2028-01-01');
+        UPDATE runs SET note = 'new' WHERE id = 3"""
+    )
+    blocker.execute("COMMIT")
+    build.result(timeout=30)
+    writer.execute("COMMIT")
+    insertion = "INSERT INTO runs VALUES (2, 7, '2027-01-01 03:00') ON CONFLICT DO NOTHING"
+    assert builder.execute(insertion).rowcount == (not is_duplicate)
+    insertion = "INSERT INTO runs VALUES (4, 8, '2028-01-01') ON CONFLICT DO NOTHING"
+    assert writer.execute(insertion).rowcount == 0

@@ -13,6 +13,7 @@
 #include "sql/executor/table_writer.h"
 #include "sql/index/reverse_entries.h"
 #include "sql/planner/plan.h"
+#include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
 namespace {
@@ -48,19 +49,26 @@ class IndexCatchUp {
 
   // All removals come first, because the rows may have swapped unique keys.
   void update_index() {
-    visit_own_writes([this](const std::string& key, const std::optional<std::string>& old_row) {
+    const bool depends_on_zone = get_definition().reads_session_abbreviations;
+    if (depends_on_zone) collect_kept_rows();
+    visit_own_writes([&](const std::string& key, const std::optional<std::string>& old_row) {
+      if (depends_on_zone && has_unchanged_inputs(key, old_row)) return;
+      kept_row_keys_.erase(key);
       if (!old_row) return;
       const EntrySet current_entries = make_current_entries(key);
-      for (const auto& entry : find_old_entries(key, *old_row)) {
-        if (get_definition().reads_session_abbreviations && !has_reverse_entries_ &&
-            !has_entry(entry) && unmatched_row_keys_.insert(key).second)
-          runtime_.charge_memory(key.size() + 2 * sizeof(std::string));
+      const EntrySet old_entries = find_old_entries(key, *old_row);
+      // In the zone of the build, the row may also have satisfied the predicate.
+      if (depends_on_zone && !has_reverse_entries_ &&
+          (old_entries.empty() || !has_all_entries(old_entries)))
+        add_row_key(unmatched_row_keys_, key);
+      for (const auto& entry : old_entries) {
         if (!current_entries.contains(entry) && has_entry(entry))
           access_.get_writer().erase_entry(index_tree_id_, entry.first);
       }
     });
     erase_unmatched_entries();
     visit_own_writes([this](const std::string& key, const std::optional<std::string>&) {
+      if (kept_row_keys_.contains(key)) return;
       for (const auto& entry : make_current_entries(key)) {
         if (!has_entry(entry)) writer_.insert_index_entry(index_, entry.first, entry.second);
       }
@@ -69,11 +77,44 @@ class IndexCatchUp {
 
  private:
   using EntrySet = std::set<std::pair<std::string, std::string>>;
+  using RowKeySet = std::set<std::string, std::less<>>;
   using WriteVisitor =
       absl::FunctionRef<void(const std::string& key, const std::optional<std::string>& old_row)>;
 
   [[nodiscard]] const IndexDefinition& get_definition() const {
     return writer_.get_table().indexes[index_];
+  }
+
+  void add_row_key(RowKeySet& keys, const std::string& key) {
+    if (keys.insert(key).second) runtime_.charge_memory(key.size() + 2 * sizeof(std::string));
+  }
+
+  std::string encode_inputs(const std::string& key, std::string_view stored_row) {
+    writer_.get_row_format().decode_row(key, stored_row, row_);
+    std::string inputs;
+    for (const ColumnNumber number : get_definition().referenced_columns)
+      append_stored_value(inputs, row_[get_column_index(number)]);
+    return inputs;
+  }
+
+  // Returns whether `old_row` and the current row exist, and agree in the columns of the index.
+  bool has_unchanged_inputs(const std::string& key, const std::optional<std::string>& old_row) {
+    if (!old_row) return false;
+    const std::string old_inputs = encode_inputs(key, *old_row);
+    const auto row = access_.get_reader().read_entry(table_tree_id_, key, ReadMode::kCurrent);
+    return row && encode_inputs(key, row->value) == old_inputs;
+  }
+
+  // update_index() removes the rows of which another write has changed an input.
+  void collect_kept_rows() {
+    visit_own_writes([this](const std::string& key, const std::optional<std::string>& old_row) {
+      if (has_unchanged_inputs(key, old_row) && !has_all_entries(make_current_entries(key)))
+        add_row_key(kept_row_keys_, key);
+    });
+  }
+
+  bool has_all_entries(const EntrySet& entries) {
+    return std::ranges::all_of(entries, [this](const auto& entry) { return has_entry(entry); });
   }
 
   // Scans the index for the entries of `unmatched_row_keys_`.
@@ -156,7 +197,9 @@ class IndexCatchUp {
   const TreeId index_tree_id_ = writer_.get_table().indexes[index_].tree_id;
   const bool has_reverse_entries_ = has_reverse_entries(writer_.get_table().indexes[index_]);
   // The rows whose old entry the build may have computed with another meaning of an abbreviation.
-  std::set<std::string, std::less<>> unmatched_row_keys_;
+  RowKeySet unmatched_row_keys_;
+  // The rows that keep the entry of the build, although this session computes another one.
+  RowKeySet kept_row_keys_;
   Row row_ = Row(writer_.get_table().columns.size());
 };
 
