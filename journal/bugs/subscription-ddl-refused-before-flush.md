@@ -8,4 +8,4 @@
 
 **Fix.** As in PostgreSQL, the statement may be the first of an implicit transaction, and commits before its CommandComplete if it changes a slot.
 
-**Tests.** `test_slot_change_commits_before_sync`, and the two tests after it.
+**Tests.** `test_slot_change_commits_before_sync`, and the three tests after it.

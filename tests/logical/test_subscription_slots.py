@@ -117,6 +117,18 @@ def test_slot_change_commits_before_sync(link, is_failing):
         assert query_column(link.publisher, LIST_SLOTS) == names
 
 
+def test_refused_slot_change_before_flush_is_undone(cluster, link):
+    for statement, names in [(link.statement, []), ("DROP SUBSCRIPTION feed", ["feed"])]:
+        messages = encode_execution(statement) + encode_message(b"H")
+        with cluster.pause_node("standby"):
+            types = exchange_messages(link.subscriber, messages)
+        assert (types.count(b"C"), types.count(b"E")) == (0, 1)
+        assert query_column(link.publisher, LIST_SLOTS) == names
+        cluster.wait_until_in_sync()
+        assert query_column(link.subscriber, LIST_SUBSCRIPTIONS) == names
+        assert b"E" not in exchange_messages(link.subscriber, messages)
+
+
 def test_slot_change_is_refused_later_in_a_pipeline(link):
     messages = encode_execution("SET application_name = 'a'") + encode_execution(link.statement)
     assert exchange_messages(link.subscriber, messages + encode_message(b"H")).endswith(b"E")
