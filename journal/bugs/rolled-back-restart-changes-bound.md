@@ -7,10 +7,10 @@
 
 **Cause.** [The bound](lost-commits-repeat-sequence-values.md) was a counter with the sequence's id, and counters ignore transactions. The position rolls back only because such DDL allocates new counters for it.
 
-**Fix.** That DDL also allocates a new counter for the bound. An announcement names the counter, so a pair stores it once the DDL has committed there, and the sender repeats it until then.
+**Fix.** That DDL also allocates a new counter for the bound. An announcement names the counter, and the sender repeats it until the DDL has committed on the receiving pair.
 
 **Rejected without a run.** Never lowering the bound would make a promotion after a restart skip all former values. Saving the old bound under an id that is derived from its counter's could collide with the ids of temporary objects.
 
-**Cost.** One more object id for each such statement, and a new field in the definition, which is absent from earlier data. The bounds of values that the same transaction draws reach the other pairs up to 0.5 s after its commit.
+**Cost.** One more object id for each such statement, and a new field in the definition, which is absent from earlier data. The fix caused [two regressions](new-bound-counter-misses-announcements.md).
 
 **Test.** `test_rolled_back_restart_keeps_the_bound`.

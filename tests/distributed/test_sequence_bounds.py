@@ -8,7 +8,7 @@ import pytest
 from distributed_database import fetch_owners, sell_seat
 from forced_promotion import lose_commits, promote_spares, read_refusal, repair_database, stop_spare
 from node_tools import kill_nodes
-from postgres_tools import query_value
+from postgres_tools import query_value, start_call
 from psycopg import errors
 
 DRAW_COUNT = 20_000  # It exceeds the bound that a definition implies, and several later ones.
@@ -132,6 +132,41 @@ def test_last_value_is_beyond_the_values_of_an_abandoned_pair(create_database):
         kill_nodes(database.cluster, database.cluster.fetch_pair(1).nodes)
         connection.execute("SET holdfast.compare_catalogs = off")
         connection.execute("SELECT holdfast_abandon_pair(2)")
+        assert query_value(connection, "SELECT last_value FROM numbers") >= value
+
+
+def abandon_second_pair(connection, nodes, cluster):
+    kill_nodes(cluster, nodes)
+    connection.execute("SET holdfast.compare_catalogs = off")
+    connection.execute("SELECT holdfast_abandon_pair(2)")
+
+
+def test_alter_sequence_keeps_the_bounds_of_a_transaction_that_it_waits_for(create_database):
+    database = create_database(2, spares=0)
+    nodes = database.cluster.fetch_pair(1).nodes
+    with database.open_connection() as connection, database.open_connection() as other_connection:
+        connection.execute("CREATE SEQUENCE numbers")
+        with other_connection.transaction():
+            draw_last_value(other_connection, database.keys[1], 1)
+            alteration = start_call(connection.execute, "ALTER SEQUENCE numbers AS bigint")
+            time.sleep(0.5)  # The statement runs on the first pair, and waits on the second.
+            value = draw_last_value(other_connection, database.keys[1], DRAW_COUNT)
+        alteration.result()
+        sell_seat(connection, database.keys[0], str(value))
+        abandon_second_pair(connection, nodes, database.cluster)
+        assert query_value(connection, "SELECT last_value FROM numbers") >= value
+
+
+def test_bounds_are_stored_before_a_restart_commits(create_database):
+    database = create_database(2, spares=0)
+    nodes = database.cluster.fetch_pair(1).nodes
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+        with connection.transaction():
+            connection.execute("ALTER SEQUENCE numbers RESTART")
+            value = draw_last_value(connection, database.keys[1], DRAW_COUNT)
+            sell_seat(connection, database.keys[0], str(value))
+        abandon_second_pair(connection, nodes, database.cluster)
         assert query_value(connection, "SELECT last_value FROM numbers") >= value
 
 

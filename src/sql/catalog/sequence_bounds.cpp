@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/sequences.h"
+#include "txn/system_trees.h"
 #include "txn/worker_link.h"
 
 namespace holdfast::sql {
@@ -55,6 +57,21 @@ bool store_further_bound(const SequenceDefinition& sequence, std::int64_t bound,
   return true;
 }
 
+// Returns the definition that an unpublished transaction has written. May suspend. The result is
+// valid until the next suspension, during which a rollback could discard its counters.
+std::optional<SequenceDefinition> find_uncommitted_sequence(ObjectId id, DataAccess& access) {
+  VersionStore& versions = get_versions(access);
+  TreeLookup lookup;
+  const auto entry = lookup.find_value(versions.get_pages(), kCatalogTree, make_definition_key(id));
+  if (!entry) return std::nullopt;
+  const Version version = decode_version(*entry);
+  const WriteSet* write_set = versions.get_table().find_write_set(version.write_id);
+  if (version.is_tombstone || write_set == nullptr ||
+      (write_set->state != WriteState::kOpen && write_set->state != WriteState::kCommitting))
+    return std::nullopt;
+  return std::get<SequenceDefinition>(decode_catalog_entry<StoredDefinition>(version.payload));
+}
+
 // The new position keeps the distance between the sequence's values a multiple of its increment.
 void skip_to_bound(const SequenceDefinition& sequence, std::int64_t bound, DataAccess& access) {
   // ALTER SEQUENCE has narrowed the range since, and the pair would find it exhausted.
@@ -91,6 +108,14 @@ void replace_bound_counter(SequenceDefinition& sequence, DataAccess& access) {
   if (sequence.bound_counter_id != kNoObject)
     access.get_writer().drop_id(sequence.bound_counter_id);
   sequence.bound_counter_id = counter_id;
+}
+
+void announce_copied_bound(const SequenceDefinition& sequence, DataAccess& access) {
+  access.assert_write_thread();
+  const std::optional<std::int64_t> bound = find_bound(sequence, access);
+  if (const auto announce_bound = access.get_manager().announce_sequence_bound;
+      announce_bound && bound)
+    announce_bound(get_bound_counter_id(sequence), *bound, access.get_interrupts());
 }
 
 void reset_sequence_bound(const SequenceDefinition& sequence, std::int64_t value,
@@ -132,9 +157,13 @@ bool store_sequence_bounds(const SequenceBounds& bounds, DataAccess& access) {
   }
   if (found_count == bounds.size()) return true;
   for (const SequencePtr& sequence : catalog.list_sequences()) {
-    if (!bounds.contains(sequence->bound_counter_id)) continue;
-    store_bound(*sequence);
-    ++found_count;
+    if (bounds.contains(sequence->bound_counter_id)) {
+      store_bound(*sequence);
+      ++found_count;
+    }
+    // The sender may be lost right after the commit. Until then, it repeats the announcement.
+    if (const auto uncommitted_sequence = find_uncommitted_sequence(sequence->id, access))
+      store_bound(*uncommitted_sequence);
   }
   return found_count == bounds.size();
 }

@@ -28,6 +28,9 @@ void extend_sequence_bound(const SequenceDefinition& sequence, std::int64_t valu
 
 // Copies the bound to a new counter, which a rollback discards.
 void replace_bound_counter(SequenceDefinition& sequence, DataAccess& access);
+// Follows replace_bound_counter() unless the bound is reset: another pair may have made its copy
+// before this pair's last announcement arrived.
+void announce_copied_bound(const SequenceDefinition& sequence, DataAccess& access);
 // For a statement with which every pair moves the sequence to `value`, possibly backwards.
 void reset_sequence_bound(const SequenceDefinition& sequence, std::int64_t value,
                           DataAccess& access);

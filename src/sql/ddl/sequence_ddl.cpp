@@ -171,8 +171,10 @@ void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
   const bool is_assigned =
       distribution != nullptr &&
       (is_new || options.restart || distribution->has_assignment(sequence.counter_id));
-  if (distribution != nullptr && !is_new && (options.restart || changes_generation(options)))
+  if (distribution != nullptr && !is_new && (options.restart || changes_generation(options))) {
     replace_bound_counter(sequence, access);
+    if (!options.restart) announce_copied_bound(sequence, access);
+  }
   if (is_new || options.restart) {
     restart_sequence(access, sequence,
                      options.restart.value_or(std::nullopt).value_or(sequence.start));
