@@ -116,6 +116,31 @@ def test_write_does_not_spread_an_outdated_copy(create_database):
     assert database.query_each_pair("SELECT opened IS NULL FROM stations") == [True, True]
 
 
+def test_foreign_key_action_does_not_spread_an_outdated_copy(create_database):
+    database = create_database(2)
+    database.open_connection().execute(
+        """CREATE TABLE regions (id int PRIMARY KEY);
+           CREATE TABLE zones (
+               id int PRIMARY KEY REFERENCES regions ON UPDATE CASCADE ON DELETE CASCADE,
+               parent_id int REFERENCES zones ON DELETE CASCADE);
+           CREATE TABLE fares (
+               id int PRIMARY KEY, price int,
+               zone_id int REFERENCES zones ON UPDATE CASCADE ON DELETE SET NULL
+           ) PARTITION BY LIST (id);
+           CREATE TABLE all_fares PARTITION OF fares DEFAULT;
+           INSERT INTO regions VALUES (1), (2); INSERT INTO zones VALUES (1), (2);
+           INSERT INTO fares VALUES (1, 10, 1), (2, 10, 2)"""
+    )
+    with lose_commits(database, 0) as connection:
+        connection.execute("UPDATE fares SET price = 99")
+    statements = ["UPDATE regions SET id = 3 WHERE id = 1", "DELETE FROM regions WHERE id = 2"]
+    for statement in statements:
+        with pytest.raises(errors.ObjectNotInPrerequisiteState, match="different rows"):
+            repair_database(database, statement)
+    repair_database(database, "SELECT holdfast_repair_pair(1, 2)", *statements)
+    assert database.query_each_pair("SELECT min(price) FROM fares") == [99, 99]
+
+
 @pytest.mark.parametrize("pair_index", [0, 1])
 def test_repair_reads_no_table_that_has_another_name_on_one_pair(create_database, pair_index):
     database = create_database(2)

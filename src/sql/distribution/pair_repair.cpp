@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/scoped_assignment.h"
+#include "sql/catalog/partitions.h"
 #include "sql/distribution/distributed_tables.h"
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/pair_fence.h"
@@ -76,6 +77,25 @@ bool take_rows(RepairCopy& copy, ExecutionContext& context, std::string& changes
     append_encoded(changes, RowChange{table->id, std::nullopt, entry->key, entry->value});
   }
   return true;
+}
+
+bool is_writing_action(ReferentialAction action) {
+  return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
+}
+
+// Adds the copied `table`, and those that foreign key actions may write after a write of it.
+void add_written_copies(const TablePtr& table, CatalogReader& catalog,
+                        std::map<ObjectId, TablePtr>& copies) {
+  if (!is_copied_table(*table) || !copies.emplace(table->id, table).second) return;
+  for (const ForeignKeyReference& reference : list_row_references(*table, catalog)) {
+    const TablePtr referencing_table = catalog.find_table(reference.table_id);
+    const ForeignKeyDefinition* key =
+        referencing_table ? referencing_table->find_foreign_key(reference.constraint_id) : nullptr;
+    if (key == nullptr || !(is_writing_action(key->on_update) || is_writing_action(key->on_delete)))
+      continue;
+    for (const TablePtr& member : list_hierarchy(referencing_table, catalog))
+      add_written_copies(member, catalog, copies);
+  }
 }
 
 }  // namespace
@@ -166,26 +186,28 @@ void compare_read_copies(std::span<const TableLock> locks, ExecutionContext& con
   if (!distribution.is_origin() || distribution.is_committing || locks.empty() ||
       (distribution.is_known_verified() && locks.size() == 1) || !is_comparison_disabled(context))
     return;
-  std::vector<TablePtr> copies;
+  std::map<ObjectId, TablePtr> copies;
+  std::map<ObjectId, TablePtr> written_copies;
   bool has_distributed_table = false;
   CatalogReader catalog(context);
   for (const TableLock& lock : locks) {
     const TablePtr table = catalog.find_table(lock.table_id);
     has_distributed_table |= table && table->shard_column != 0;
     if (!table || !is_copied_table(*table)) continue;
+    if (lock.mode == LockMode::kAccessShare) copies.emplace(table->id, table);
     // A write sends whole rows of this pair's copy to the others.
-    if (lock.mode == LockMode::kAccessShare ||
-        (lock.mode == LockMode::kRowExclusive && !is_pair_verified(context.access)))
-      copies.push_back(table);
+    if (lock.mode == LockMode::kRowExclusive && !is_pair_verified(context.access))
+      add_written_copies(table, catalog, written_copies);
   }
+  copies.merge(written_copies);
   if (copies.empty() || (!has_distributed_table && is_pair_verified(context.access))) return;
   if (context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking &&
       !distribution.has_global_snapshot)
     distribution.require_locks();
   TableComparison comparison;
-  for (const TablePtr& table : copies) {
-    comparison.layout_hashes[table->id] = hash_unverified_layout(*table, context).value();
-    comparison.row_hashes[table->id] = hash_rows(*table, context.access);
+  for (const auto& [table_id, table] : copies) {
+    comparison.layout_hashes[table_id] = hash_unverified_layout(*table, context).value();
+    comparison.row_hashes[table_id] = hash_rows(*table, context.access);
   }
   distribution.add_operation(std::move(comparison), context);
 }
