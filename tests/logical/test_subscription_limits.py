@@ -176,3 +176,16 @@ def test_operator_in_a_default_sees_the_earlier_rows(link):
     link.publisher.execute("INSERT INTO items SELECT generate_series(1, 1100)")
     check_applied(link, "id = 1100")
     assert query_column(link.subscriber, "SELECT id FROM items WHERE previous_id <> id - 1") == []
+
+
+def test_domain_of_a_cast_in_a_check_sees_the_earlier_rows(link):
+    link.execute_on_both("CREATE TABLE items (id int PRIMARY KEY)")
+    link.subscriber.execute(
+        """CREATE FUNCTION has_previous_row(int) RETURNS bool STABLE LANGUAGE sql
+                AS 'SELECT $1 = 1 OR EXISTS (SELECT FROM public.items WHERE id = $1 - 1)';
+            CREATE DOMAIN next_id AS int CHECK (has_previous_row(VALUE));
+            ALTER TABLE items ADD CHECK (id::next_id > 0)"""
+    )
+    link.subscribe_to_all()
+    link.publisher.execute("INSERT INTO items SELECT generate_series(1, 1100)")
+    check_applied(link, "id = 1100")

@@ -1,5 +1,7 @@
 #include "sql/catalog/replica_routines.h"
 
+#include <set>
+
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/routines.h"
 #include "sql/resolved/dependencies.h"
@@ -19,11 +21,19 @@ struct RoutineCall {
 
 using CallVisitor = absl::FunctionRef<void(const RoutineCall&)>;
 
-// `table` may also be a domain.
-void visit_calls(const TableDefinition& table, CatalogReader& catalog, CallVisitor visit) {
+// `table` may also be a domain. Skips `visited_ids`, because a domain's check may cast to itself.
+void visit_calls(const TableDefinition& table, CatalogReader& catalog,
+                 std::set<ObjectId>& visited_ids, CallVisitor visit) {
+  if (!visited_ids.insert(table.id).second) return;
+  const auto visit_domain = [&](ObjectId id) {
+    const TablePtr relation = catalog.find_table(id);
+    if (relation && relation->kind == RelationKind::kDomain)
+      visit_calls(*relation, catalog, visited_ids, visit);
+  };
   const auto visit_expression = [&](const StoredExpression& expression, std::uint8_t events) {
-    for (const ObjectId id : collect_dependencies(expression, table.id).routine_ids)
-      visit({id, events});
+    const TreeDependencies dependencies = collect_dependencies(expression, table.id);
+    for (const ObjectId id : dependencies.routine_ids) visit({id, events});
+    for (const ObjectId id : dependencies.relation_ids) visit_domain(id);
   };
   for (const TriggerDefinition& trigger : table.triggers) {
     if (!is_trigger_enabled(trigger.state, ReplicationRole::kSubscription)) continue;
@@ -36,9 +46,7 @@ void visit_calls(const TableDefinition& table, CatalogReader& catalog, CallVisit
     visit_expression(check.expression, kInsert | kUpdate);
   for (const ColumnDefinition& column : table.columns) {
     visit_expression(column.default_expression, kInsert | (column.is_generated() ? kUpdate : 0));
-    if (column.domain_id == kNoObject) continue;
-    if (const TablePtr domain = catalog.find_table(column.domain_id))
-      visit_calls(*domain, catalog, visit);
+    if (column.domain_id != kNoObject) visit_domain(column.domain_id);
   }
 }
 
@@ -62,15 +70,17 @@ std::uint8_t get_batchable_events(const RoutineCall& call, CatalogReader& catalo
 
 bool calls_replica_routines(const TablePtr& table, CatalogReader& catalog) {
   bool has_call = false;
+  std::set<ObjectId> visited_ids;
   for (const TablePtr& member : list_hierarchy(table, catalog))
-    visit_calls(*member, catalog, [&](const RoutineCall&) { has_call = true; });
+    visit_calls(*member, catalog, visited_ids, [&](const RoutineCall&) { has_call = true; });
   return has_call;
 }
 
 std::uint8_t compute_batchable_events(const TablePtr& table, CatalogReader& catalog) {
   std::uint8_t events = kInsert | kUpdate | kDelete;
+  std::set<ObjectId> visited_ids;
   for (const TablePtr& member : list_hierarchy(table, catalog)) {
-    visit_calls(*member, catalog, [&](const RoutineCall& call) {
+    visit_calls(*member, catalog, visited_ids, [&](const RoutineCall& call) {
       events &= ~call.events | get_batchable_events(call, catalog);
     });
   }
