@@ -2,6 +2,7 @@
 
 import pytest
 from distributed_database import sell_seat
+from holdfast_tools.cluster import wait_until
 from postgres_tools import start_call
 from psycopg import errors
 
@@ -41,3 +42,54 @@ def test_statement_fails_if_its_names_change(database, statement, change, pair_i
             assert isinstance(call.exception(timeout=30), errors.SerializationFailure)
         finally:
             connection.execute("DROP SCHEMA early CASCADE")
+
+
+@pytest.mark.xfail(
+    raises=errors.SerializationFailure, reason="the hash covers the routines of indexes"
+)
+def test_query_outlasts_the_build_of_an_index_on_a_function(database):
+    builder, buyer, blocker, connection = (database.open_connection() for _ in range(4))
+    with builder, buyer, blocker, connection:
+        builder.execute(
+            """CREATE FUNCTION negate_seat(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN -$1; END'"""
+        )
+        connection.execute("SET statement_timeout = '40s'")
+        builder.execute("SET statement_timeout = '40s'")
+        # The build waits for this writer, which locks no row.
+        buyer.execute("BEGIN")
+        buyer.execute(
+            f"""INSERT INTO seats SELECT * FROM seats
+                WHERE service_id = {database.keys[0]} AND seat = 0"""
+        )
+        build = start_call(
+            builder.execute, "CREATE INDEX CONCURRENTLY ON seats (negate_seat(seat))"
+        )
+        wait_until(lambda: database.query_pair(0, "SELECT bool_or(NOT granted) FROM pg_locks"))
+        blocker.execute("BEGIN")
+        sell_seat(blocker, database.keys[1], "Bob")
+        connection.execute(f"SELECT FROM seats WHERE service_id = {database.keys[0]} AND seat = 2")
+        call = start_call(
+            connection.execute, f"SELECT FROM seats WHERE service_id + 0 = {database.keys[1]}"
+        )
+        database.wait_for_waiters(1, 1)
+        buyer.execute("COMMIT")
+        build.result(timeout=20)
+        blocker.execute("ROLLBACK")
+        try:
+            call.result(timeout=20)
+        finally:
+            builder.execute("DROP FUNCTION negate_seat CASCADE")
+
+
+def test_unnamed_query_of_all_pairs_waits_for_a_new_column(database):
+    with database.open_connection() as migration, database.open_connection() as reader:
+        migration.execute("BEGIN; ALTER TABLE seats ADD price int")
+        query = start_call(reader.execute, "SELECT * FROM seats WHERE seat = %s", [1])
+        waiter_query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+        wait_until(lambda: any(database.query_each_pair(waiter_query)))
+        migration.execute("COMMIT")
+        error = query.exception(timeout=30)
+        migration.execute("ALTER TABLE seats DROP price")
+        assert error is None
+        assert len(query.result().description) == 4

@@ -2,8 +2,7 @@
 
 import pytest
 from distributed_database import SEAT_COUNT
-from holdfast_tools.cluster import wait_until
-from postgres_tools import query_column, start_call
+from postgres_tools import query_column
 from psycopg import errors
 
 SCAN_COUNT = 800  # Of 100 kB, which is 76 MiB in total.
@@ -67,14 +66,3 @@ def test_table_of_76_mib_can_be_exported(create_database, statement):
             while rows := cursor.execute("FETCH 100 FROM export").fetchall():
                 row_count += len(rows)
             assert row_count == SCAN_COUNT
-
-
-@pytest.mark.xfail(raises=errors.FeatureNotSupported, reason="Parse has taken no table lock")
-def test_unnamed_query_of_all_pairs_waits_for_a_new_column(database):
-    with database.open_connection() as migration, database.open_connection() as reader:
-        migration.execute("BEGIN; ALTER TABLE seats ADD price int")
-        query = start_call(reader.execute, "SELECT * FROM seats WHERE seat = %s", [1])
-        waiter_query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
-        wait_until(lambda: any(database.query_each_pair(waiter_query)))
-        migration.execute("COMMIT")
-        assert len(query.result(timeout=30).description) == 4
