@@ -1,8 +1,13 @@
-# Fragments ignore a `STABLE` routine that changes a setting, and an outer `LIMIT`
+# Fragments ignored a `STABLE` routine that changes a setting, and an outer `LIMIT`
 
-**Found by** an independent tester (a model). Both are open, and no fix was tried.
+**Found by** an independent tester (a model). The tests are in `tests/distributed/test_fragments.py`.
 
-| how it shows | cause | expected failure |
-|---|---|---|
-| A query of all pairs filters by the old value of a setting that one of its `STABLE` routines changes. | `SettingChanges` counts only volatile routines. Counting all would keep every call of a stable routine out of the fragments. | `test_condition_reads_the_setting_of_a_stable_routine` |
-| `LIMIT 10 FOR UPDATE SKIP LOCKED` in a derived table locks 10 rows, although the outer query reads 2. | `choose_claim_method` takes the inner `LIMIT` as the quota. | `test_skip_locked_stops_at_an_outer_limit` |
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A query of all pairs filtered by the old value of a setting that one of its `STABLE` routines changed. | `SettingChanges` counted only volatile routines. | A condition stays out of the fragments if it passes `current_setting` a name that is in the body of a stable routine with `set_config`. Any other constant name is watched, so an indirect change gives 0A000, as with a shard key. | `test_condition_reads_the_setting_of_a_stable_routine`, `test_indirect_change_by_a_stable_routine_is_refused` |
+| `LIMIT 10 FOR UPDATE SKIP LOCKED` in a derived table or a `WITH` query locked 10 rows, although the outer query read 2. | `choose_claim_method` took the inner `LIMIT` as the quota. | Such a statement is traced, like one that claims in a subquery. | `test_skip_locked_stops_at_an_outer_limit` |
+
+**Rejected.** Counting every stable routine as a change would keep each policy that calls one out of the fragments. Refusing every change would break routines that cache a value in a setting.
+
+**Still open.** A fragment uses the old value if it reads the setting through a routine, a computed name or a built-in function, such as a cast that depends on the time zone. The first is an expected failure of the first test.
+A statement that joins the claimed rows to their own table by its primary key, or that cannot be traced, still locks up to the inner `LIMIT`.

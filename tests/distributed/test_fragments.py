@@ -257,20 +257,69 @@ def test_sorted_cursor_of_a_writer_filters_by_the_setting_of_its_first_fetch(con
     assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only a volatile routine counts as a change")
-def test_condition_reads_the_setting_of_a_stable_routine(connection):
+def create_stable_functions(connection):
     connection.execute(
         """SET app.seat = 1; CREATE FUNCTION choose_seat() RETURNS text STABLE LANGUAGE plpgsql
-            AS $$ BEGIN RETURN set_config('app.seat', '2', true); END $$"""
+            AS $$ BEGIN RETURN set_config('app.seat', '2', true); END $$;
+        CREATE FUNCTION delegate_choice() RETURNS text STABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN choose_seat(); END $$;
+        CREATE FUNCTION get_chosen_seat() RETURNS int STABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN current_setting('app.seat'); END $$"""
     )
-    query = f"SELECT choose_seat(), (SELECT max(seat) FROM seats WHERE {SEAT_CONDITION})"
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        SEAT_CONDITION,
+        pytest.param(
+            "seat = get_chosen_seat()",
+            marks=pytest.mark.xfail(raises=AssertionError, reason="a routine's reads are unknown"),
+        ),
+    ],
+    ids=["direct", "routine"],
+)
+def test_condition_reads_the_setting_of_a_stable_routine(connection, condition):
+    create_stable_functions(connection)
+    query = f"SELECT choose_seat(), (SELECT max(seat) FROM seats WHERE {condition})"
     assert connection.execute(query).fetchone() == ("2", 2)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the inner LIMIT is the quota")
-def test_skip_locked_stops_at_an_outer_limit(database, connection):
-    connection.execute(
-        """BEGIN; SELECT * FROM (SELECT seat FROM seats
-            ORDER BY service_id, seat LIMIT 10 FOR UPDATE SKIP LOCKED) claimed LIMIT 2"""
-    )
-    assert count_locked_seats(database) == 2
+def test_indirect_change_by_a_stable_routine_is_refused(connection):
+    create_stable_functions(connection)
+    query = f"SELECT delegate_choice(), (SELECT max(seat) FROM seats WHERE {SEAT_CONDITION})"
+    with pytest.raises(errors.FeatureNotSupported, match="changing a setting"):
+        connection.execute(query)
+    connection.execute("SET app.seat = 2")
+    assert connection.execute(query).fetchone() == ("2", 2)
+
+
+def test_each_pair_filters_by_a_setting_that_a_stable_routine_keeps(connection):
+    create_stable_functions(connection)
+    connection.execute("SET app.row = 3")
+    query = """SELECT choose_seat() FROM seats WHERE seat = current_setting('App.Row')::int
+        AND current_setting('app.unset', true) IS NULL"""
+    assert connection.execute(query).rowcount == 60
+    plan = "\n".join(query_column(connection, f"EXPLAIN {query}"))
+    assert "current_setting" in plan.partition("on every pair:")[2]
+
+
+TEN_SEATS = "SELECT * FROM seats ORDER BY service_id, seat LIMIT 10 FOR UPDATE SKIP LOCKED"
+
+
+@pytest.mark.parametrize(
+    "query, row_count, locked_count",
+    [
+        (f"SELECT * FROM ({TEN_SEATS}) claimed LIMIT 2", 2, 2),
+        (f"SELECT * FROM ({TEN_SEATS}) claimed LIMIT 20", 10, 10),
+        (f"SELECT * FROM ({TEN_SEATS}) claimed LIMIT 2 OFFSET 1", 2, 3),
+        (f"SELECT * FROM ({TEN_SEATS}) claimed WHERE seat = 3 LIMIT 1", 1, 3),
+        (f"SELECT * FROM ({TEN_SEATS}) claimed ORDER BY seat DESC LIMIT 2", 2, 10),
+        (f"WITH claimed AS ({TEN_SEATS}) SELECT * FROM claimed LIMIT 2", 2, 2),
+    ],
+    ids=["smaller", "larger", "offset", "condition", "sort", "cte"],
+)
+def test_skip_locked_stops_at_an_outer_limit(database, connection, query, row_count, locked_count):
+    connection.execute("BEGIN")
+    assert connection.execute(query).rowcount == row_count
+    assert count_locked_seats(database) == locked_count

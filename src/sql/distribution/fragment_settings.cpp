@@ -1,10 +1,15 @@
 #include "sql/distribution/fragment_settings.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 #include <map>
 
 #include "common/fiber.h"
+#include "sql/catalog/catalog_encoding.h"
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/distribution_context.h"
 #include "sql/functions/routine_calls.h"
 
@@ -12,8 +17,9 @@ namespace holdfast::sql {
 namespace {
 
 struct SettingReads {
-  bool may_read_any = false;  // By current_setting or a routine.
-  SettingNames names;         // Of other built-in functions.
+  bool may_read_any = false;   // By current_setting or a routine.
+  SettingNames names;          // Of other built-in functions.
+  SettingNames literal_names;  // The constant arguments of current_setting, in lower case.
 };
 
 void add_function_reads(const Function& function, SettingReads& reads) {
@@ -37,8 +43,14 @@ void add_function_reads(const Function& function, SettingReads& reads) {
 void add_expression_reads(const Expression& expression, SettingReads& reads) {
   if (expression.volatility == Volatility::kImmutable) return;
   check_stack_depth();
-  if (expression.function != nullptr && expression.function->volatility == Volatility::kStable)
+  if (expression.function != nullptr && expression.function->volatility == Volatility::kStable) {
     add_function_reads(*expression.function, reads);
+    if (expression.function->name == "current_setting") {
+      const Expression& name = *expression.arguments[0];
+      if (name.kind == ExpressionKind::kConstant && !name.constant.is_null())
+        reads.literal_names.insert(absl::AsciiStrToLower(std::string(name.constant.get_string())));
+    }
+  }
   for (const ExpressionPtr& argument : expression.arguments) add_expression_reads(*argument, reads);
 }
 
@@ -67,13 +79,22 @@ bool has_early_trigger(const BoundQuery& query) {
 
 }  // namespace
 
-SettingChanges::SettingChanges(BoundStatement& statement)
+SettingChanges::SettingChanges(BoundStatement& statement, const CatalogReadSet& read_set)
     : may_change_setting_(has_early_trigger(*statement.query)) {
   const auto visit_value = [this](ExpressionPtr& value) { visit_calls(*value); };
   visit_expressions(*statement.query, visit_value);
   for (const BoundCtePtr& cte : statement.ctes) visit_expressions(*cte->query, visit_value);
   for (const BoundSubquery& subquery : statement.subqueries)
     visit_expressions(*subquery.query, visit_value);
+  for (const auto& [key, value] : read_set.get_entries()) {
+    if (get_key_kind(key) != CatalogKeyKind::kRoutine || !value) continue;
+    auto routine = decode_catalog_entry<RoutineDefinition>(*value);
+    if (routine.volatility != Volatility::kStable) continue;
+    has_stable_routine_ = true;
+    absl::AsciiStrToLower(&routine.body);
+    if (routine.body.find("set_config") != std::string::npos)
+      stable_setter_bodies_.push_back(std::move(routine.body));
+  }
 }
 
 void SettingChanges::visit_calls(const Expression& expression) {
@@ -93,13 +114,20 @@ void SettingChanges::visit_calls(const Expression& expression) {
 }
 
 bool SettingChanges::may_affect_query(BoundQuery& query) const {
-  if (!may_change_setting_) return false;
+  if (!may_change_setting_ && stable_setter_bodies_.empty()) return false;
   const SettingReads reads = find_setting_reads(query);
-  return reads.may_read_any || (sets_builtin_setting_ && !reads.names.empty());
+  if (may_change_setting_)
+    return reads.may_read_any || (sets_builtin_setting_ && !reads.names.empty());
+  return std::ranges::any_of(reads.literal_names, [this](const std::string& name) {
+    return std::ranges::any_of(stable_setter_bodies_, [&](const std::string& body) {
+      return body.find(name) != std::string::npos;
+    });
+  });
 }
 
 void SettingChanges::collect_watched_settings(BoundQuery& query, SettingNames& names) const {
   if (may_change_setting_) names.merge(find_setting_reads(query).names);
+  if (has_stable_routine_) names.merge(find_setting_reads(query).literal_names);
 }
 
 bool may_read_settings(BoundQuery& query) {

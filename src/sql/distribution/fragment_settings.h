@@ -5,18 +5,21 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "sql/binder/bound_query.h"
 
 namespace holdfast::sql {
 
+class CatalogReadSet;
 struct StatementPlan;
 
 using SettingNames = std::set<std::string>;
 
 class SettingChanges {
  public:
-  explicit SettingChanges(BoundStatement& statement);
+  // `read_set` is that of the binding of `statement`.
+  SettingChanges(BoundStatement& statement, const CatalogReadSet& read_set);
 
   // Both ignore the subqueries of `query`. Returns whether it must stay out of the fragments.
   [[nodiscard]] bool may_affect_query(BoundQuery& query) const;
@@ -29,6 +32,11 @@ class SettingChanges {
 
   bool may_change_setting_ = false;
   bool sets_builtin_setting_ = false;  // By a call of set_config in the statement itself.
+  // A stable routine rarely changes a setting. It keeps a query out of the fragments only if its
+  // body has set_config and a name that the query passes to current_setting. Other such names are
+  // watched.
+  bool has_stable_routine_ = false;
+  std::vector<std::string> stable_setter_bodies_;  // In lower case.
 };
 
 // Ignores the subqueries of `query`.

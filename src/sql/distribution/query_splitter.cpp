@@ -150,7 +150,8 @@ class QuerySplitter {
       follower->lock = find_skipping_table(*queries[0]->from)->lock;
     part_.is_traced =
         !queries.empty() &&
-        (!covers_all || (followers_.empty() && is_in_subquery(binder_, **sole_query))) &&
+        (!covers_all || (followers_.empty() && (is_in_subquery(binder_, **sole_query) ||
+                                                is_below_limit(binder_, **sole_query)))) &&
         may_stop_early(binder_, queries) && can_trace_claims(binder_, queries);
     if (part_.is_traced) return;
     if (sole_query != queries.end()) {
@@ -442,7 +443,7 @@ class QuerySplitter {
   BinderState& binder_;
   BoundStatement& statement_;
   QueryPart& part_;
-  SettingChanges setting_changes_{statement_};
+  SettingChanges setting_changes_{statement_, binder_.context.catalog.get_read_set()};
   std::vector<BoundQueryPtr> fragments_;
   std::set<std::uint32_t> split_subquery_indexes_;
   const BoundQuery* claiming_query_ = nullptr;  // Null if the statement is traced.

@@ -71,6 +71,25 @@ bool is_in_subquery(BinderState& binder, const BoundQuery& query) {
   return is_found;
 }
 
+bool is_below_limit(BinderState& binder, const BoundQuery& query) {
+  const auto ignore_table = [](const TableRelation&, const KeyFacts&) {};
+  const bool is_cte = std::ranges::any_of(
+      binder.statement.ctes, [&](const BoundCtePtr& cte) { return cte->query.get() == &query; });
+  bool is_found = false;
+  const auto visit_outer_query = [&](BoundQuery& outer_query, const KeyFacts&) {
+    if (&outer_query == &query || !outer_query.limit || outer_query.is_aggregated) return;
+    KeyFactWalker(
+        binder.statement, binder.context.execution.access,
+        {ignore_table, [&](BoundQuery& part, const KeyFacts&) { is_found |= &part == &query; },
+         [&] { is_found |= is_cte; }})
+        .walk_query(outer_query, {});
+  };
+  KeyFactWalker(binder.statement, binder.context.execution.access,
+                {ignore_table, visit_outer_query})
+      .walk_statement();
+  return is_found;
+}
+
 ExpressionPtr make_literal_reference(const BinderState& binder, std::size_t index, TypeId type) {
   return make_expression(
       {.kind = ExpressionKind::kParameter,

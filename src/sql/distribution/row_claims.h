@@ -27,6 +27,8 @@ const TableRelation* find_skipping_table(const Relation& relation);
 std::vector<BoundQuery*> list_claiming_queries(BinderState& binder);
 // Returns whether `query` is, or is a part of, a subquery of an expression.
 [[nodiscard]] bool is_in_subquery(BinderState& binder, const BoundQuery& query);
+// Returns whether another query with a LIMIT may read `query`, and so stop before its last row.
+[[nodiscard]] bool is_below_limit(BinderState& binder, const BoundQuery& query);
 
 // Returns whether `query` has a locking clause, and can run alone and repeatedly.
 [[nodiscard]] bool can_claim_rows(BinderState& binder, BoundQuery& query);
