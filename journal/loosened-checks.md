@@ -100,3 +100,10 @@ These give up something that 38efb546 promised or accepted. That was judged by i
 | Five kinds of distributed statement get 0A000. They could give wrong answers before | `tests/distributed/test_former_statements.py` |
 
 The bounds on notices and on expanded expressions replace stalls and crashes, and weaken no promise.
+
+## The bound of a session's state
+
+Another model, which had not written the change, read 145ee45f. `test_statement_is_refused_before_the_state_is_too_large_to_move` prepares five statements of 15 MB instead of four. It is kept:
+four (57 MiB) are now within the bound, and `test_statements_of_57_mib_follow_their_connection` asserts that they move. The fifth is the first that exceeds it, and the error and the use of the connection afterwards are asserted as before.
+It was weaker in one respect: five have 72 MiB, so a bound between 64 and 72 MiB, which admits a state that cannot move, would have passed. Four excluded every bound over 57 MiB.
+`test_largest_accepted_state_follows_its_connection` closes that gap: it fills the state in steps of 500 kB until the refusal, and then moves it.

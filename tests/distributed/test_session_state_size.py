@@ -34,6 +34,16 @@ def test_statement_is_refused_before_the_state_is_too_large_to_move(database):
         prepare_statements(connection, 0, 1, 10_000_000)
 
 
+def test_largest_accepted_state_follows_its_connection(database):
+    with database.open_connection() as connection:
+        prepare_statements(connection, 0, 4, 15_000_000)
+        with pytest.raises(errors.ProgramLimitExceeded, match="can move between pairs"):
+            prepare_statements(connection, 4, 15, 500_000)
+        for key in database.keys:
+            connection.execute(f"SELECT FROM seats WHERE service_id = {key}")
+            assert query_value(connection, "EXECUTE p3") == 4
+
+
 def test_gateway_counts_the_statements_of_its_connections(create_database):
     database = create_database(2)
     set_gateway_options(database.cluster, memory_limit='"16MB"')
