@@ -32,6 +32,23 @@ void scan_commits(const WalEntry& entry, LogDescription& description) {
   }
 }
 
+// Returns the LSN of the last commit record that the checkpoint covers without its publication.
+Lsn find_covered_commit(NodeContext& context, WriteAheadLog& wal, const LogDescription& log) {
+  LogDescription covered;
+  try {
+    WalReader reader(wal, std::max(log.published_lsn, wal.get_base_position().lsn));
+    while (const std::optional<WalEntry> entry = reader.read_entry()) {
+      if (entry->position.lsn > log.checkpoint_lsn) break;
+      scan_commits(*entry, covered);
+      context.scheduler.yield_if_due();
+    }
+  } catch (const CorruptionError& error) {
+    // The replay does not need these entries.
+    context.logger.warn("cannot read the WAL before the checkpoint: {}", error.what());
+  }
+  return covered.last_commit_lsn;
+}
+
 }  // namespace
 
 LocalLog::LocalLog(NodeContext& context, const CheckpointMetadata& checkpoint)
@@ -77,20 +94,12 @@ bool LocalLog::scan_entries(Position checkpoint_position) {
                                       format_position(checkpoint_position)));
   }
   const bool is_at_base = base_position.lsn == checkpoint_position.lsn;
-  WalReader reader(*wal_, is_at_base ? base_position.lsn
-                                     : std::clamp(description_.published_lsn, base_position.lsn,
-                                                  get_predecessor(checkpoint_position.lsn)));
-  // The checkpoint may hold commits that were published only after it.
-  LogDescription covered;
-  std::optional<Position> position = base_position;
-  while (position && position->lsn < checkpoint_position.lsn) {
-    const std::optional<WalEntry> entry = reader.read_entry();
-    if (entry) scan_commits(*entry, covered);
-    position = entry ? std::optional(entry->position) : std::nullopt;
-    context_.scheduler.yield_if_due();
-  }
-  if (position != checkpoint_position) return false;
-  description_.last_commit_lsn = covered.last_commit_lsn;
+  WalReader reader(*wal_,
+                   is_at_base ? base_position.lsn : get_predecessor(checkpoint_position.lsn));
+  const std::optional<WalEntry> first =
+      is_at_base ? WalEntry{base_position, {}} : reader.read_entry();
+  if (!first || first->position != checkpoint_position) return false;
+  description_.last_commit_lsn = find_covered_commit(context_, *wal_, description_);
   while (const std::optional<WalEntry> entry = reader.read_entry()) {
     description_.history.record_frame(entry->position);
     scan_commits(*entry, description_);

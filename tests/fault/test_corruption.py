@@ -260,3 +260,26 @@ def test_follower_copies_the_data_if_the_wal_that_it_needs_is_damaged(create_tab
             cluster.start_processes()
         promote_node(cluster, spare)
     table.check_content()
+
+
+def test_damaged_wal_before_the_checkpoint_does_not_prevent_a_start(create_cluster):
+    """The slot retains that WAL, and the open transaction publishes nothing in it."""
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(checkpoint_wal_size="8MB")
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE imports (id int PRIMARY KEY, body text)")
+    connection.execute("INSERT INTO imports VALUES (0)")
+    connection.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+    connection.execute("BEGIN")
+    connection.execute(
+        "INSERT INTO imports SELECT id, repeat('x', 1000) FROM generate_series(1, 80000) id"
+    )
+    nodes = cluster.fetch_pair().nodes
+    end_lsn = cluster.find_node("primary").fetch_status()["stream"]["durable_lsn"]
+    for node in nodes:
+        wait_until(lambda: node.fetch_status()["stream"]["checkpoint_lsn"] > end_lsn * 3 // 4)
+    kill_nodes(cluster, nodes)
+    for node in nodes:
+        invert_bytes(list_active_segments(Path(node.data_directory))[1], [FIRST_PAYLOAD_OFFSET])
+    cluster.start_processes()
+    assert cluster.open_connection().execute("SELECT id FROM imports").fetchall() == [(0,)]
