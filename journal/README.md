@@ -284,9 +284,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
 - [Functions that returned another value than PostgreSQL, as the manual said](bugs/documented-differences-in-values.md)
 - [The documented move to a distributed database changed rows](bugs/documented-move-fires-triggers.md)
+- [A subscription batched rows whose check calls a function through a cast to a domain](bugs/domain-cast-in-check-is-batched.md)
 - [Polymorphic parameters and the fields of a record variable lost their domain](bugs/domain-lost-in-routines.md)
 - [Routines ignored a domain's scale, and COPY its default](bugs/domain-modifier-and-default-ignored.md)
 - [A view ignored its column's domain default, and an upsert tested a kept value](bugs/domain-of-views-and-upserts.md)
+- [Adding a domain column or constraint tested every domain of the table](bugs/domain-validation-checks-too-much.md)
 - [ALTER DOMAIN validated its tables in an order that depended on their ids' bytes](bugs/domain-validation-order.md)
 - [Domains and inherited NOT NULL were skipped, or checked on the wrong columns](bugs/domains-checked-on-stored-rows.md)
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
@@ -327,9 +329,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A gateway's credentials could stop a pair with one false notice](bugs/false-witness-stops-pair.md)
 - [FETCH failed after a REVOKE](bugs/fetch-checks-privileges.md)
 - [A finished cancel hit the next statement of a distributed database](bugs/finished-cancel-hits-next-statement.md)
+- [A finished `COPY` portal could be executed again](bugs/finished-copy-portal-runs-again.md)
 - [After a restart or a forced promotion, the first pair chose ids that other pairs had](bugs/first-pair-reuses-object-ids.md)
 - [A float's cast to text was refused in an index](bugs/float-text-in-index.md)
 - [A foreign key action was no statement of its own](bugs/foreign-key-action-is-a-statement.md)
+- [A foreign key action in a repair session spread an outdated copy](bugs/foreign-key-action-spreads-outdated-copy.md)
 - [Deleting a referenced row left orphans if a referencing row moved during the scan](bugs/foreign-key-scan-missed-moved-rows.md)
 - [`format_type` named a `bit` without a length as `bit(1)`](bugs/format-type-of-unbounded-bit.md)
 - [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
@@ -370,11 +374,13 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An idle listener never learned that its session was lost](bugs/idle-listener-of-lost-session.md)
 - [Idle listeners stalled all requests, and took the memory of small transactions](bugs/idle-listeners-stall-and-fill-memory.md)
 - [Idle stacks kept the primary out of memory](bugs/idle-stacks-keep-pages.md)
+- [An idle transaction keeps an abandoned pair answering queries](bugs/idle-transaction-prolongs-stale-reads.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
 - [A REVOKE was incomplete or named the wrong role, and any role could block it](bugs/incomplete-revocations.md)
 - [CREATE INDEX CONCURRENTLY did not end beside fast writers](bugs/index-build-beside-fast-writers.md)
 - [The catch-up with a concurrent index ran inside every nested statement](bugs/index-catch-up-in-nested-statements.md)
 - [An index kept the entry of a deleted row if its function's result had changed](bugs/index-entry-outlives-row.md)
+- [A concurrent build of an index on a function fails statements without a shard key](bugs/index-on-function-fails-keyless-statement.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [The rebuild of an index after a tzdata update dropped range locks, and a seat was sold twice](bugs/index-rebuild-drops-range-locks.md)
 - [A shard key through `IN`, a CTE, a list of rows or `current_user` was not recognized](bugs/indirect-shard-keys-are-refused.md)
@@ -449,6 +455,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of a snapshot that an earlier release wrote, a name served its former database](bugs/names-in-earlier-snapshots.md)
 - [The text of a nested record stalled all sessions for 3 to 6 s](bugs/nested-record-text-doubles.md)
 - [A function's update was lost, and its read left the transaction's snapshot](bugs/nested-statement-anomalies.md)
+- [The new counter of a sequence's bound missed announcements](bugs/new-bound-counter-misses-announcements.md)
 - [A gateway did not know a database that had just been created](bugs/new-database-is-unknown-to-gateway.md)
 - [After a restore, each new subscription was silently disabled](bugs/new-subscription-disabled-after-restore.md)
 - [A new table hid the source of its own definition, and a declared operator a built-in one](bugs/new-table-hides-its-sources.md)
@@ -669,6 +676,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Definitions of both releases changed their values, or failed, after the upgrade](bugs/stored-text-read-by-new-rules.md)
 - [New checks refused views and conflict targets that the last release accepted](bugs/stricter-key-checks.md)
 - [A replicated DELETE removed a row of another source](bugs/subscription-changes-row-of-other-source.md)
+- [CREATE and DROP SUBSCRIPTION failed unless Sync followed at once](bugs/subscription-ddl-refused-before-flush.md)
 - [A subscription missed a new trigger or key of a partition](bugs/subscription-misses-partition-ddl.md)
 - [A subscription dropped updates and deletes of rows whose identity it had rounded](bugs/subscription-misses-rounded-keys.md)
 - [A replicated change that crashed the primary also crashed its successor](bugs/subscription-repeats-crash.md)

@@ -97,3 +97,21 @@ The host disturbed four of the six runs, so they show no cost, and exclude none.
 - A distributed `nextval` waits for a commit on every other pair once for each 4,096 values, or each eighth of those so far.
 - Outside SERIALIZABLE, a statement that calls a volatile routine starts a lock group. An index with routines in its keys and its predicate has twice the entries.
 - `SKIP LOCKED` across pairs can run its statement twice, and waits for a branch in doubt. A subscriber that is far behind slows writers.
+
+## Fenced abandonment and ordered constraint checks
+
+The same commands ran with f1500b82 and 71d606bf, which also has the fixes of the previous section. No run waited over 1.2 s for the host's CPUs.
+
+| | f1500b82 | 71d606bf |
+|---|---|---|
+| Thousand statements/s | 250; 226; 228 | 211; 241; 221 |
+| Median COMMIT on one pair, ms | 0.82; 0.89; 0.93 | 0.90; 0.90; 0.90 |
+| on two pairs | 2.61; 2.87; 2.96 | 2.83; 2.98; 3.03 |
+| on four pairs | 3.43; 3.81; 4.05 | 3.83; 4.01; 4.22 |
+
+The medians are 3% lower for the rate, and 4% and 5% higher for commits across pairs, but the ranges overlap. In the slowest run, commits took up to 107 ms for about a second; the cause is unknown.
+These costs are known only from the code or from single tests:
+
+- While the first pair is silent, another pair's takeover holds commits for about 1 s more.
+- A write to a table with a `BEFORE` row trigger calls stable functions for each row. A deferrable key in a table with triggers searches its index twice for each possible conflict.
+- `ALTER SEQUENCE` waits for an announcement of each pair. A subscription reads its partitions' definitions in each transaction.

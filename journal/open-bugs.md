@@ -15,6 +15,8 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 | A slot whose WAL only failed disks had; a slot without a subscription after the loss of its client and a takeover | Reading | Not attempted |
 | 53100 for over 8 KiB of notifications, or a prepared transaction that only holds locks; a join of pairs with equally changed built-in objects | Reading | Not attempted |
 | A statement that violates both a deferrable unique key and a reference, beside a cascade and triggers, can report 23503 instead of 23505 | 8 of 3,200 generated statements, compared with PostgreSQL 18 | A side effect of [checking in turn](bugs/checks-out-of-turn-with-triggers.md), which removed 140 other differences |
+| An unnamed query that starts with an `ALTER TABLE` gets 0A000 | 53 errors in one load run, against 379 before [the fix](bugs/unnamed-query-fails-behind-alter-table.md) | It is a race between Parse and Execute. |
+| `SKIP LOCKED` under an outer limit with a volatile condition or a self-join | Reading | Not attempted |
 | In a distributed database, a view with `LIMIT`, `DISTINCT` or a window is gathered without the outer conditions | Reading | Not attempted |
 | Creating many partitions, and appending to an array in a record's field, take quadratic time | Reading | It would be a speed target. |
 
