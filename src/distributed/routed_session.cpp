@@ -46,6 +46,25 @@ bool has_statement_result(std::string_view output) {
   return false;
 }
 
+// Returns the fatal error for a connection whose FinishWork has got 08007 in `output`.
+std::optional<std::string> find_decision_refusal(std::string_view output) {
+  while (!output.empty()) {
+    const auto [type, body] = postgres::take_backend_message(output);
+    if (type != postgres::BackendType::kErrorResponse) continue;
+    const postgres::ErrorFields fields = postgres::decode_error(body);
+    if (fields.sqlstate != sqlstate::kTransactionResolutionUnknown.code) continue;
+    std::string payload;
+    postgres::append_error(payload,
+                           {.sqlstate = sqlstate::kTransactionResolutionUnknown,
+                            .message = std::string(fields.message),
+                            .detail = std::string(fields.detail),
+                            .hint = std::string(fields.hint)},
+                           postgres::Severity::kFatal);
+    return payload;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 RoutedSession::RoutedSession(DatabaseClient& database, SessionObserver& observer,
@@ -371,6 +390,10 @@ void RoutedSession::handle_call_reply(BranchSession& branch, ReplyStatus status,
                                       std::string_view payload) {
   if (call_->mode == CallMode::kCheckBeforeReply && status == ReplyStatus::kSessionEnded)
     return report_end(make_unsent_request_payload(payload));
+  // The held reply claims a commit that the participants may have rolled back.
+  if (call_->mode == CallMode::kDecisionBeforeReply && status != ReplyStatus::kSessionEnded) {
+    if (const auto refusal = find_decision_refusal(payload)) return report_end(*refusal);
+  }
   const PairIndex pair = branch.get_pair();
   const auto output = call_->outputs.find(pair);
   if (output != call_->outputs.end()) {

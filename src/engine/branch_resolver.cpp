@@ -83,11 +83,17 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
   }
   EventLoop& loop = transactions_.scheduler.get_loop();
   const TimePoint query_time = loop.get_time();
-  std::vector<std::tuple<std::string, Decision, WallTime>> decisions;
-  for (const auto& [pair, answer] : ask_coordinators(queries)) {
+  std::vector<std::tuple<std::string, Decision, WallTime, std::optional<PairIndex>>> decisions;
+  const std::map<PairIndex, std::string> absent_answers = answer_for_absent_coordinators(queries);
+  std::map<PairIndex, BranchWork> present_queries = queries;
+  for (const auto& [pair, answer] : absent_answers) present_queries.erase(pair);
+  std::map<PairIndex, std::string> answers = ask_coordinators(present_queries);
+  answers.insert(absent_answers.begin(), absent_answers.end());
+  for (const auto& [pair, answer] : answers) {
+    const bool is_absent = absent_answers.contains(pair);
     auto [statuses, timestamp] =
         decode_value<std::pair<std::vector<TransactionStatus>, WallTime>>(answer);
-    ask_participants(std::get<OutcomeQuery>(queries[pair]).references, statuses);
+    ask_participants(std::get<OutcomeQuery>(queries[pair]).references, is_absent, statuses);
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       const std::string name =
           std::get<OutcomeQuery>(queries[pair]).references[index].format_name();
@@ -104,11 +110,11 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
       const bool is_committed = statuses[index] == TransactionStatus::kCommitted;
       if (!is_committed && statuses[index] != TransactionStatus::kAborted) continue;
       decisions.emplace_back(name, is_committed ? Decision::kCommit : Decision::kRollback,
-                             timestamp);
+                             timestamp, is_absent ? std::nullopt : std::optional(pair));
     }
   }
-  for (const auto& [name, decision, timestamp] : decisions) {
-    const FinishWork work{name, decision, timestamp};
+  for (const auto& [name, decision, timestamp, coordinator] : decisions) {
+    const FinishWork work{name, decision, timestamp, coordinator};
     // Without a standby, this pair can finish none of them.
     if (resolution_peers_.send_work({{own_pair_, work}}, kVoteTimeout).empty()) return;
   }
@@ -139,13 +145,14 @@ std::map<PairIndex, std::string> BranchResolver::ask_coordinators(
     if (auto answer = entry ? decode_value<std::string>(entry.mapped()) : ""; !answer.empty())
       answers.try_emplace(coordinator, std::move(answer));
   }
-  if (answers.size() < queries.size()) add_absent_coordinators(queries, answers);
   return answers;
 }
 
 // A pair that was removed in the ordinary way keeps its decisions until its branches have ended.
-void BranchResolver::add_absent_coordinators(const std::map<PairIndex, BranchWork>& queries,
-                                             std::map<PairIndex, std::string>& answers) {
+std::map<PairIndex, std::string> BranchResolver::answer_for_absent_coordinators(
+    const std::map<PairIndex, BranchWork>& queries) {
+  std::map<PairIndex, std::string> answers;
+  if (queries.empty()) return answers;
   Interrupts interrupts(transactions_.scheduler);
   DataAccess access(transactions_, SessionId{}, interrupts);
   for (const PairIndex pair : sql::read_map_history(access).absent_pairs) {
@@ -154,13 +161,15 @@ void BranchResolver::add_absent_coordinators(const std::map<PairIndex, BranchWor
                                TransactionStatus::kUnknown);
     answers.try_emplace(pair, encode_value(std::pair(statuses, WallTime{})));
   }
+  return answers;
 }
 
 // The coordinator has lost its decision, and with it its own writes. So the transaction is whole
 // only if no participant commits it. The coordinator's PairVerifier reports one that has.
 void BranchResolver::ask_participants(const std::vector<CommitReference>& references,
+                                      bool is_coordinator_absent,
                                       std::vector<TransactionStatus>& statuses) {
-  EntryQuery query;
+  EntryQuery query{.is_coordinator_absent = is_coordinator_absent};
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     if (statuses[index] != TransactionStatus::kUnknown) continue;

@@ -27,11 +27,12 @@ class BranchResolver {
   // Returns the answers by coordinator. One that was silent the last time is also asked through a
   // third pair.
   std::map<PairIndex, std::string> ask_coordinators(const std::map<PairIndex, BranchWork>& queries);
-  // Answers kUnknown for each silent coordinator that has been abandoned.
-  void add_absent_coordinators(const std::map<PairIndex, BranchWork>& queries,
-                               std::map<PairIndex, std::string>& answers);
+  // Answers kUnknown for each coordinator that has been abandoned, even if it runs: another
+  // participant may have rolled back already.
+  std::map<PairIndex, std::string> answer_for_absent_coordinators(
+      const std::map<PairIndex, BranchWork>& queries);
   // Replaces the kUnknown of each branch whose outcome the other participants prove.
-  void ask_participants(const std::vector<CommitReference>& references,
+  void ask_participants(const std::vector<CommitReference>& references, bool is_coordinator_absent,
                         std::vector<TransactionStatus>& statuses);
   void erase_finished_decisions();
 

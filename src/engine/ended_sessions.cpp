@@ -1,8 +1,12 @@
 #include "engine/ended_sessions.h"
 
+#include <algorithm>
+
 #include "engine/login.h"
 #include "engine/session_records.h"
 #include "protocol/session_errors.h"
+#include "sql/distribution/map_changes.h"
+#include "sql/distribution/shard_map_store.h"
 
 namespace holdfast {
 namespace {
@@ -67,6 +71,21 @@ bool EndedSessions::may_end_prepared_transaction(const OrphanRequest& request) c
           !transactions_.versions.get_prepared_transactions().is_empty());
 }
 
+bool EndedSessions::detect_abandonment() {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(5);
+  Interrupts interrupts(transactions_.scheduler);
+  DataAccess access(transactions_, SessionId{}, interrupts);
+  const std::optional<sql::Membership> membership = sql::read_membership(access);
+  if (!membership) return false;
+  while (abandonment_gate_ == nullptr ||
+         !abandonment_gate_->is_open(transactions_.scheduler.get_loop())) {
+    if (abandonment_gate_ != nullptr && abandonment_gate_->is_abandoned) return true;
+    transactions_.scheduler.sleep_for(kPollInterval);
+  }
+  return std::ranges::count(sql::read_map_history(access).absent_pairs,
+                            membership->member.own_pair) > 0;
+}
+
 void EndedSessions::answer_requests() {
   while (true) {
     request_queued_.wait_until([this] { return !requests_.empty(); });
@@ -76,7 +95,9 @@ void EndedSessions::answer_requests() {
     const SessionToken token_hash = hash_session_token(request.token);
     std::optional<CommitOutcome> outcome = find_commit_outcome(transactions_, token_hash);
     const bool has_committed = outcome && outcome->sequence_number == request.sequence_number;
-    if (has_committed) reply.payload = std::move(outcome->reply);
+    // The other pairs may have rolled back their branches.
+    const bool is_abandoned = has_committed && detect_abandonment();
+    if (has_committed && !is_abandoned) reply.payload = std::move(outcome->reply);
     const bool has_committed_earlier = outcome &&
                                        outcome->sequence_number >= request.first_number &&
                                        outcome->sequence_number < request.sequence_number;
@@ -85,7 +106,8 @@ void EndedSessions::answer_requests() {
         outcome ? outcome->sequence_number <= request.sequence_number
                 : retention_.covers_request(token_hash, request.known_commit_lsn);
     const bool is_rolled_back = is_outcome_known && !may_end_prepared_transaction(request);
-    reply.payload += make_fatal_payload(request.is_terminated ? make_termination_error()
+    reply.payload += make_fatal_payload(is_abandoned            ? make_unknown_outcome_error()
+                                        : request.is_terminated ? make_termination_error()
                                         : has_committed ? make_lost_session_after_commit_error()
                                         : has_committed_earlier ? make_partial_commit_error()
                                         : is_rolled_back        ? make_lost_session_error()

@@ -4,6 +4,7 @@
 
 #include "engine/engine.h"
 #include "engine/session_table.h"
+#include "request/abandonment.h"
 #include "request/commit_outcomes.h"
 #include "request/two_phase_commands.h"
 
@@ -37,9 +38,14 @@ class EndedSessions {
   // Precondition: the session has no pending commit record.
   [[nodiscard]] std::unique_ptr<Session> end_session(SessionId session_id);
   void answer_request(const OrphanRequest& request);
+  // Until this call, a pair of a distributed database reports no commit. `gate` must outlive the
+  // object.
+  void set_abandonment_gate(const AbandonmentGate& gate) { abandonment_gate_ = &gate; }
 
  private:
   void answer_requests();
+  // Returns whether the pair has been abandoned. Suspends while its gate is closed.
+  [[nodiscard]] bool detect_abandonment();
   [[nodiscard]] bool may_end_prepared_transaction(const OrphanRequest& request) const;
   void expire_outcomes(Duration period);
 
@@ -47,6 +53,7 @@ class EndedSessions {
   TransactionManager& transactions_;
   SessionTable& sessions_;
   OutcomeRetention retention_;
+  const AbandonmentGate* abandonment_gate_ = nullptr;
   std::deque<OrphanRequest> requests_;
   Signal request_queued_;
   Task request_task_;

@@ -421,10 +421,10 @@ void BranchCoordinator::finish_branches(Decision decision) {
     }
   }
   if (!call.targets.empty()) {
-    append_call(
-        std::move(call),
-        FinishWork{routing.prepared_name, decision,
-                   session_.handle->get_link().get_manager().versions.get_last_timestamp()});
+    append_call(std::move(call),
+                FinishWork{routing.prepared_name, decision,
+                           session_.handle->get_link().get_manager().versions.get_last_timestamp(),
+                           session_.distribution->get_own_pair()});
     session_.has_unsent_notification = true;
   }
   routing = {.branches = std::move(kept_branches),

@@ -67,11 +67,14 @@ using VoteAnswer = std::variant<std::optional<WallTime>, LedgerEntry, VoteSessio
 // Has no effect. Its reply proves that the session still exists.
 struct SessionCheck {};
 
-// Ends the branch, whether it is open, prepared or gone.
+// Ends the branch, whether it is open, prepared or gone. A commit fails with 08007 once the
+// participant has stored the abandonment of `coordinator`.
 struct FinishWork {
   std::string_view prepared_name;
   Decision decision{};
   WallTime timestamp;  // No earlier than that of the decision.
+  // Absent if the decision follows from the answers to an EntryQuery.
+  std::optional<PairIndex> coordinator;
 };
 
 // Through a DecisionRelay. The first stands for its RelayOffer, and calls the coordinators of the

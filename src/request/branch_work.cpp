@@ -1,5 +1,9 @@
 #include "request/branch_work.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
+
 #include "request/branch_coordinator.h"
 #include "request/script_window.h"
 #include "request/session_changes.h"
@@ -11,6 +15,22 @@
 
 namespace holdfast {
 namespace {
+
+// The participants decide the branches of an abandoned coordinator among themselves, and another
+// one may have rolled back. May suspend before it reads the history.
+void check_coordinator_membership(TransactionManager& manager, const FinishWork& work) {
+  if (work.decision != Decision::kCommit || !work.coordinator) return;
+  Interrupts interrupts(manager.scheduler);
+  DataAccess access(manager, SessionId{}, interrupts);
+  if (std::ranges::count(sql::read_map_history(access).absent_pairs, *work.coordinator) == 0)
+    return;
+  throw SqlException(
+      {.sqlstate = sqlstate::kTransactionResolutionUnknown,
+       .message = fmt::format("pair {} was abandoned while it coordinated the commit",
+                              to_integer(*work.coordinator) + 1),
+       .detail = "The remaining pairs either all commit the transaction or all roll it back.",
+       .hint = "Connect again, and check whether the transaction has committed."});
+}
 
 class WorkVisitor {
  public:
@@ -92,11 +112,12 @@ class WorkVisitor {
     return call_write_thread([&](TransactionManager& manager) {
       const PreparedTransactionTable& table = manager.versions.get_prepared_transactions();
       // The gateway and this pair's own resolver may both bring the decision.
-      while (const PreparedTransaction* branch = table.find_by_global_id(work.prepared_name)) {
+      while (table.find_by_session(session_.id) == nullptr) {
+        check_coordinator_membership(manager, work);
+        const PreparedTransaction* branch = table.find_by_global_id(work.prepared_name);
+        if (branch == nullptr) break;
         if (branch->state == PreparedState::kPrepared) {
           manager.versions.append_decision({session_.id, branch->holder_id, work.decision});
-        } else if (branch->session_id == session_.id) {
-          break;
         } else {
           manager.scheduler.sleep_for(std::chrono::milliseconds(5));
         }
@@ -132,9 +153,9 @@ class WorkVisitor {
       const bool is_committed = statuses[index] == TransactionStatus::kCommitted;
       if (!is_committed && statuses[index] != TransactionStatus::kAborted) continue;
       const std::string name = request.references[index].format_name();
-      send_call(
-          request.participant,
-          FinishWork{name, is_committed ? Decision::kCommit : Decision::kRollback, timestamp});
+      send_call(request.participant,
+                FinishWork{name, is_committed ? Decision::kCommit : Decision::kRollback, timestamp,
+                           request.references[index].coordinator});
     }
     return WorkOutcome::kFinished;
   }

@@ -55,9 +55,29 @@ LedgerAnswer run_work(const LedgerQuery& query, DataAccess& access,
   return answer;
 }
 
+// Returns once this pair refuses the coordinator's decision, and is not publishing an earlier one.
+void wait_for_decision_fence(const CommitReference& reference, DataAccess& access,
+                             const sql::DatabaseMember& member) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(5);
+  access.assert_write_thread();
+  TransactionManager& manager = access.get_manager();
+  while (sql::read_latest_map(manager, member).has_state(reference.coordinator, PairState::kActive))
+    access.sleep_for(kPollInterval);
+  while (
+      const PreparedTransaction* branch =
+          manager.versions.get_prepared_transactions().find_by_global_id(reference.format_name())) {
+    if (branch->state != PreparedState::kCommitting) return;
+    access.sleep_for(kPollInterval);
+  }
+}
+
 std::vector<bool> run_work(const EntryQuery& query, DataAccess& access,
                            const sql::DatabaseMember& member) {
   access.assert_write_thread();
+  if (query.is_coordinator_absent) {
+    for (const CommitReference& reference : query.references)
+      wait_for_decision_fence(reference, access, member);
+  }
   std::vector<bool> results;
   results.reserve(query.references.size());
   for (const CommitReference& reference : query.references)

@@ -55,6 +55,8 @@ struct LedgerAnswer {
 // To a participant. The answer has a bool for each reference: whether it has a committed entry.
 struct EntryQuery {
   std::vector<CommitReference> references;
+  // The answer then waits until no FinishWork of their coordinator can change it.
+  bool is_coordinator_absent = false;
 };
 
 // To the coordinator. The answer has a bool for each reference: whether no participant can still be

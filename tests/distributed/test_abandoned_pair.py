@@ -2,13 +2,18 @@
 
 import os
 import signal
-from contextlib import contextmanager
+import time
+from concurrent.futures import wait
+from contextlib import ExitStack, contextmanager
 
 import pytest
-from distributed_database import sell_seat
+from blocked_commit import create_scans, start_blocked_commit
+from distributed_database import fetch_owners, sell_seat
+from holdfast_tools.cluster import find_serving_process, wait_until
 from node_tools import kill_nodes
-from postgres_tools import query_value
+from postgres_tools import query_value, start_call
 from psycopg import errors
+from psycopg.conninfo import make_conninfo
 from recovery_tools import run_nodes
 
 INSERT = "INSERT INTO seats VALUES (%s, 99, 'Ada')"
@@ -82,3 +87,67 @@ def test_pair_commits_after_a_rolled_back_abandonment(create_database):
         insert_seat(connection, database.keys[1])
         assert query_value(connection, "SELECT count(*) FROM seats WHERE seat = 99") == 1
     assert database.query_pair(1, "SELECT count(*) FROM seats WHERE seat = 99") == 1
+
+
+@contextmanager
+def pause_processes(process_ids):
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("has_standby", [True, False])
+def test_late_decision_of_an_abandoned_coordinator_is_refused(create_database, has_standby):
+    """Without its standby, the second pair is still prepared when the decision arrives."""
+    database = create_database(3, spares=0, gateways=2)
+    cluster = database.cluster
+    create_scans(database)
+    cluster.restart_with_node_options(session_grace_period="120s")
+    first_host, second_host = (str(cluster.directory / f"run/gateway{number}") for number in (1, 2))
+    connection = database.open_connection(host=first_host)
+    blocker, administrator = (database.open_connection(host=second_host) for _ in range(2))
+    database.pair_uris = [make_conninfo(uri, host=second_host) for uri in database.pair_uris]
+    sell_seat(administrator, database.keys[0], "Bob", seat=2)
+    administrator.execute("SET holdfast.compare_catalogs = off")
+    gateway_pid = cluster.fetch_status()["gateways"][0]["pid"]
+    node_pids = [[node.pid for node in cluster.fetch_pair(index).nodes] for index in range(3)]
+    commit = start_blocked_commit(database, connection, blocker)
+    with pause_processes([gateway_pid, find_serving_process(gateway_pid)]), ExitStack() as stack:
+        with pause_processes(node_pids[0] + node_pids[1]):
+            time.sleep(0.2)  # The coordinator answers the participants' last queries.
+            blocker.execute("COMMIT")
+            wait_until(lambda: database.query_pair(2, "SELECT count(*) FROM scans") == 1)
+            stack.enter_context(pause_processes(node_pids[2]))
+        second_standby = cluster.find_node("standby", 1)
+        administrator.execute("SELECT holdfast_abandon_pair(3)")
+        if not has_standby:
+            second_standby.send_signal(signal.SIGKILL)
+        wait_until(lambda: database.query_pair(0, "SELECT count(*) FROM pg_prepared_xacts") == 0)
+    wait([commit], timeout=8)  # The second pair's attempt to roll back expires within that time.
+    cluster.start_processes()
+    assert fetch_owners(administrator, database.keys[:2]) == [None, None]
+    with pytest.raises(errors.OperationalError, match="abandoned while it coordinated"):
+        commit.result(timeout=30)
+
+
+def test_restarted_pair_does_not_report_its_last_commit(create_database):
+    database = create_database(2, spares=0)
+    cluster = database.cluster
+    nodes = cluster.fetch_pair(1).nodes
+    connection, administrator = database.open_connection(), database.open_connection()
+    sell_seat(administrator, database.keys[0], "Bob")
+    administrator.execute("SET holdfast.compare_catalogs = off")
+    connection.execute("BEGIN")
+    insert_seat(connection, database.keys[1])
+    cluster.find_node("standby", 1).send_signal(signal.SIGSTOP)
+    commit = start_call(connection.execute, "COMMIT")
+    time.sleep(0.05)  # The primary writes the commit record, and cannot publish it.
+    kill_nodes(cluster, nodes)
+    os.kill(cluster.fetch_status()["etcd"]["pid"], signal.SIGKILL)
+    administrator.execute(ABANDONMENT)
+    with run_nodes(cluster, nodes):
+        assert isinstance(commit.exception(timeout=60), errors.OperationalError)

@@ -150,6 +150,12 @@ MapHistory read_map_history(DataAccess& access) {
   return entry ? decode_value<MapHistory>(entry->value) : MapHistory{};
 }
 
+void record_own_abandonment(DataAccess& access) {
+  MapHistory history = read_map_history(access);
+  history.absent_pairs.push_back(read_membership(access).value().member.own_pair);
+  access.get_writer().put_entry(kCatalogTree, make_history_key(), encode_value(history));
+}
+
 bool has_uncompared_removal(DataAccess& access) {
   return read_map_history(access).unverified_history_count >
          access.get_reader().get_counter(kVerifiedHistoryCounter);

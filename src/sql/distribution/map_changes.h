@@ -38,6 +38,8 @@ struct MapHistory {
 // These are for the write thread.
 
 MapHistory read_map_history(DataAccess& access);
+// Adds this pair to its own `absent_pairs`.
+void record_own_abandonment(DataAccess& access);
 // Returns whether a pair has been removed since this pair's latest promotion or restore, before the
 // two had compared their commits.
 [[nodiscard]] bool has_uncompared_removal(DataAccess& access);

@@ -209,6 +209,7 @@ void adopt_abandonment(const ShardMap& map, DataAccess& access) {
     access.get_locks().lock_key(kShardLockSpace, key, LockMode::kAccessExclusive);
   access.get_locks().lock_range(kShardLockSpace, make_prefix_range(kShardLockKeyPrefix),
                                 LockMode::kAccessExclusive);
+  record_own_abandonment(access);
   store_shard_map(access, map);
 }
 
