@@ -155,6 +155,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 
 One entry for each cause: who found it, how it showed, the fix, its cost and its test.
 
+- [An abandoned coordinator's late decision was acknowledged, or split a transaction](bugs/abandoned-coordinator-decisions.md)
 - [An abandoned pair acknowledged commits](bugs/abandoned-pair-commits.md)
 - [`holdfast_abandon_pair` lifted another pair's fence, and lowered `last_value`](bugs/abandoned-pair-hides-losses.md)
 - [A session in another zone computed the entries of an index on an abbreviation again](bugs/abbreviation-index-in-another-zone.md)

@@ -7,6 +7,7 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 | bug | evidence | why there is no test |
 |---|---|---|
 | An abandoned pair that is cut off from the first pair serves a gateway without etcd | Reading | Only [a lease](bugs/abandoned-pair-commits.md) would close it, which would stop every pair with the first. |
+| [A late or undelivered decision](bugs/abandoned-coordinator-decisions.md) of an abandoned coordinator whose participants were all down | Reading | Not attempted |
 | A late arbiter that saw a later generation, but none of the lost commits, does not report the members' old disks | Reading | Not attempted: the record of a recovery would need a new field. |
 | Pairs that 0.3.0 promoted or restored are not compared at the upgrade | An independent tester (a model) | Not attempted |
 | A restarted routine with a failed block gets 40P01 after two takeovers, or in a cycle across pairs | Reading | [The cause after one takeover](bugs/inherited-wait-closes-cycle.md) is fixed: 4 errors in 381 takeovers before, and none in 296 after. The load that first showed it was not run again. |

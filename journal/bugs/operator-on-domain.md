@@ -17,6 +17,7 @@ and those of a declared operator to its domains. A SQL body is printed without a
 
 `= ANY` silently used the built-in operator. It now gives 0A000, as for any other declared operator.
 
-**Remaining.** PL/pgSQL's simple `CASE` ignores the operator, because its hidden variable has no domain. No fix was attempted. `test_known_differences.py` has the case.
+**Remaining.** PL/pgSQL's simple `CASE` ignores the operator, because its hidden variable has no domain. A third tester found that the lost cast makes a stored `JOIN ... USING` of such casts fail with 0A000 when it is resolved again.
+That is a regression, but the fix stays, because the former bug gave wrong rows. Both need a node for the cast, which was not attempted. `test_known_differences.py` has the cases.
 
 **Tests.** `domain_operators.18.sql`, `copied_domain_operators.18.sql`, and `user_operators.sql` in the dump tests.

@@ -164,6 +164,7 @@ def test_primary_reads_the_wal_that_it_lacks_from_a_peer(create_cluster, monkeyp
         cluster.kill_node("standby")
         connection.execute("INSERT INTO sales VALUES (42)")
         assert read_last_ids(stream, 37) == list(range(6, 43))
+    assert FETCH_MESSAGE not in cluster.get_log_path(cluster.find_node("primary")).read_text()
 
 
 @pytest.mark.parametrize("has_copied", [True, False])

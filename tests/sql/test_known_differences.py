@@ -26,6 +26,8 @@ OPERATOR = """CREATE DOMAIN code AS text;
     CREATE OPERATOR = (LEFTARG = code, RIGHTARG = code, FUNCTION = is_equal)"""
 SIMPLE_CASE = """CREATE FUNCTION is_first(value code) RETURNS bool LANGUAGE plpgsql
     AS $$BEGIN CASE value WHEN 'a' THEN RETURN true; ELSE RETURN false; END CASE; END$$"""
+USING_JOIN = """CREATE TABLE codes AS SELECT 'a'::code AS a; CREATE MATERIALIZED VIEW matches AS
+    SELECT a FROM (SELECT a::text FROM codes) x JOIN (SELECT a::text FROM codes) y USING (a)"""
 
 CASES = {
     "domain_in_a_created_column": (COLUMN, "INSERT INTO fares VALUES ('{1.234}')", "TABLE fares"),
@@ -44,6 +46,7 @@ CASES = {
     "inserted_value_of_the_domain": (UNVALIDATED, "INSERT INTO tickets TABLE tickets"),
     "assigned_value_of_the_domain": (UNVALIDATED, "UPDATE tickets SET number = number"),
     "domain_operator_in_a_case_statement": (OPERATOR, SIMPLE_CASE, "SELECT is_first('A')"),
+    "join_of_casts_from_a_domain": (OPERATOR, USING_JOIN, "REFRESH MATERIALIZED VIEW matches"),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
     "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),
 }
