@@ -12,6 +12,7 @@ A transaction that does not find the computed old entries in a new index scans i
 
 Another tester (a model) found two gaps in that scan. It also replaced the entry of a row whose indexed columns were unchanged, which admitted a duplicate. And it missed a row that satisfied the predicate only in the
 zone of the build. The catch-up now keeps the first, and scans for the second.
+That change left both zones' entries for a row that was deleted and inserted again, as a third tester found. Such a row is now scanned for too.
 
 **Cost.** That scan. The check does not verify the keys of such an index, because the writer's zone is not stored.
 

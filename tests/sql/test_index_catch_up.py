@@ -174,6 +174,7 @@ LOCAL_PREDICATE = "(train) WHERE departure AT TIME ZONE 'CST' >= '2027-01-01'"
         (LOCAL_KEY, "UPDATE runs SET note = 'late'; UPDATE runs SET note = 'early'", True),
         (LOCAL_KEY, "UPDATE runs SET note = 'late'; UPDATE runs SET departure = 'epoch'", False),
         (LOCAL_KEY, "UPDATE runs SET departure = 'epoch'; UPDATE runs SET note = 'late'", False),
+        (LOCAL_KEY, "DELETE FROM runs; INSERT INTO runs VALUES (1, 7, '2026-12-31 19:00')", False),
         (LOCAL_PREDICATE, "UPDATE runs SET note = 'late'", True),
         (LOCAL_PREDICATE, "DELETE FROM runs", False),
     ],

@@ -53,10 +53,10 @@ class IndexCatchUp {
     if (depends_on_zone) collect_kept_rows();
     visit_own_writes([&](const std::string& key, const std::optional<std::string>& old_row) {
       if (depends_on_zone && has_unchanged_inputs(key, old_row)) return;
-      kept_row_keys_.erase(key);
-      if (!old_row) return;
+      // An inserted row that was kept may replace a deleted one, which has the entry of the build.
+      if (kept_row_keys_.erase(key) == 0 && !old_row) return;
       const EntrySet current_entries = make_current_entries(key);
-      const EntrySet old_entries = find_old_entries(key, *old_row);
+      const EntrySet old_entries = find_old_entries(key, old_row);
       // In the zone of the build, the row may also have satisfied the predicate.
       if (depends_on_zone && !has_reverse_entries_ &&
           (old_entries.empty() || !has_all_entries(old_entries)))
@@ -139,8 +139,8 @@ class IndexCatchUp {
     return entries;
   }
 
-  EntrySet find_old_entries(const std::string& key, std::string_view old_row) {
-    if (!has_reverse_entries_) return make_entries(key, old_row);
+  EntrySet find_old_entries(const std::string& key, const std::optional<std::string>& old_row) {
+    if (!has_reverse_entries_) return old_row ? make_entries(key, *old_row) : EntrySet();
     const auto entry = read_stored_entry(get_definition(), key, access_);
     if (!entry.is_present) return {};
     return {{entry.key, entry.value}, {make_reverse_key(key), entry.key}};
