@@ -11,6 +11,7 @@ def test_backup_is_paused_after_its_last_connect(cluster, tmp_path):
     def trace_backup(name, *options):
         trace_path = tmp_path / f"{name}.trace"
         tracer = ["strace", "--trace=connect", f"--output={trace_path}", *options]
+        tracer.append("--env=LSAN_OPTIONS=detect_leaks=0")  # It cannot run in a traced process.
         arguments = ["backup", "--data-dir", cluster.directory, "--output", tmp_path / name]
         result = subprocess.run([*tracer, HOLDFAST_PROGRAM, *arguments], capture_output=True)
         assert result.returncode == 0, result.stderr
