@@ -45,7 +45,7 @@ These ran on plain builds of f0da711a:
 
 These checks are incomplete:
 
-- ASan with UBSan ran ctest and the first half of pytest at 98be136e, and the rest at de370792, except `tests/independent`, `tests/install` and most of `test_repeated_takeovers.py`. UBSan found [two](bugs/two-classes-with-one-name.md) [bugs](bugs/offset-of-null-batch.md).
+- ASan with UBSan ran ctest and the first part of pytest at 4cfd9642, and the rest at de370792, except `tests/independent`, `tests/install` and most of `test_repeated_takeovers.py`. UBSan found [two](bugs/two-classes-with-one-name.md) [bugs](bugs/offset-of-null-batch.md).
   Six other tests failed at a load average of about 80 without a report, and passed when repeated. `test_transaction_stays_open_through_consecutive_takeovers` and `test_writes_continue_beside_endless_calls_to_the_write_thread` failed and were not repeated.
   In `test_waiters_beyond_the_address_space_limit_fail`, ASan itself runs out of address space. TSan has not run since 38efb546, nor have most mutations.
 - Independent testers (models) tried the fixes in groups, and about 50 of their finds were regressions of those fixes. The last tester still found two.
