@@ -31,6 +31,7 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 - The upgrade's `DELETE ... WHERE false` rebuilt a copied table's index on one pair only. A promotion advanced a restarted sequence to its `START`.
 - `pg_typeof(a::text)` returns the domain of `a` after `REFRESH`. `ALTER DOMAIN ... ADD NOT NULL` gives 42601, and `lag('-1', 1, domain_column)` skips the domain's check.
 - In generated statements with cascades and triggers, one gave 23505 and one 0A000 where PostgreSQL succeeds. Another 953 of 4,830 differed from PostgreSQL in ways that were not analysed, as they did at 9ffa87a3.
+- Two members that both found a slot's WAL damaged gave up their roles within 1 ms, and the pair stopped. A test saw this while [the start recorded such damage](bugs/checkpoint-hides-unpublished-commit.md); whether a stream's reads can cause it was not examined.
 - One restore to a time during `add-pair` reported that the new pair differs.
 - After an upgrade, a polymorphic partition key over a domain keeps its old meaning, so its dump may not load. `DROP SUBSCRIPTION` just after a `RENAME` gave 08006.
 - By reading, `drain-pair` says of any unreachable pair outside the database that it can be deleted, and sequence values of 0.3.0 have no bounds after an abandonment.
@@ -49,7 +50,7 @@ These checks are incomplete:
   Six other tests failed at a load average of about 80 without a report, and passed when repeated. `test_transaction_stays_open_through_consecutive_takeovers` and `test_writes_continue_beside_endless_calls_to_the_write_thread` failed and were not repeated.
   In `test_waiters_beyond_the_address_space_limit_fail`, ASan itself runs out of address space. TSan has not run since 38efb546, nor have most mutations.
 - Independent testers (models) tried the fixes in groups, and about 50 of their finds were regressions of those fixes. The last tester still found two.
-  These have had no tester: f2e07d43, 38bd43df, 4c0a3681, 5493ae68, 6f86dd32, 16c8ad78, f0da711a, de370792 and 7b11449b. The tests of dffa3142, f8066498, 4c4374b5 and several of 736f3ae8 were not run without their fixes.
+  These have had no tester: f2e07d43, 38bd43df, 4c0a3681, 5493ae68, 6f86dd32, 16c8ad78 and its correction, f0da711a, de370792 and 7b11449b. The tests of dffa3142, f8066498, 4c4374b5 and several of 736f3ae8 were not run without their fixes.
 - The latest recorded histories on several pairs, with about 790 faults, are of 9ffa87a3. No tester has tried disk clones or snapshots since 24f5cdbd and 6eb421e8.
 - These open bugs have had no attempt in code: an only member's damaged page, the space for a rollback's undo, a quorum without dedicated arbiters, another `tzdata`, stale reads of an abandoned pair, a slot after a stop of every node,
   40001 beside the build of an index on a function, and most of those in `test_known_differences.py`, `test_key_evaluation.py` and `test_statement_context.py`.

@@ -9,6 +9,7 @@
 **Fix.** The scan starts at the checkpoint's published LSN. Taking the checkpoint's own LSN as a possible commit would be simpler, but would stop a pair for a node that had only recovered alone.
 
 My first version failed the start if that WAL was damaged, although the replay does not need it. An independent tester (a model) saw that by reading, and `test_damaged_wal_before_the_checkpoint_does_not_prevent_a_start` shows it.
+The second left the damage recorded, so that both members could give up their roles at once to replace their data; that test failed in about one of ten runs. The scan now only warns.
 
 **Cost.** A start also reads the WAL from the last publication to the checkpoint. If that segment has been recycled in the same few milliseconds, the commit stays hidden.
 

@@ -43,7 +43,8 @@ Lsn find_covered_commit(NodeContext& context, WriteAheadLog& wal, const LogDescr
       context.scheduler.yield_if_due();
     }
   } catch (const CorruptionError& error) {
-    // The replay does not need these entries.
+    // The replay does not need these entries, so they are no reason to replace the node's data.
+    wal.clear_damage();
     context.logger.warn("cannot read the WAL before the checkpoint: {}", error.what());
   }
   return covered.last_commit_lsn;

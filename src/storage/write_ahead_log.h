@@ -67,6 +67,7 @@ class WriteAheadLog {
   };
   // Returns the last CorruptionError of any WalReader.
   [[nodiscard]] const std::optional<Damage>& get_damage() const { return damage_; }
+  void clear_damage() { damage_.reset(); }
 
   // Removes the files that await reuse, in the background.
   void remove_spare_files() { directory_.remove_spare_files(); }

@@ -283,3 +283,5 @@ def test_damaged_wal_before_the_checkpoint_does_not_prevent_a_start(create_clust
         invert_bytes(list_active_segments(Path(node.data_directory))[1], [FIRST_PAYLOAD_OFFSET])
     cluster.start_processes()
     assert cluster.open_connection().execute("SELECT id FROM imports").fetchall() == [(0,)]
+    for node in nodes:
+        assert "the data is corrupt" not in cluster.get_log_path(node).read_text()
