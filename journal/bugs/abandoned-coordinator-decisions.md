@@ -17,5 +17,6 @@ The 08007 also reaches a client whose transaction every remaining pair has commi
 
 **What remains.** The gateway releases a reply without a participant that has had no primary for 5 s, or has lost the session. If that holds for all participants, nobody refuses a late reply.
 Waiting for them would make `COMMIT` depend on their return in every database. The manual says to power the nodes off.
+This now needs [an administrator who gives up the branches](abandonment-rolls-back-acknowledged-commit.md).
 
 **Tests.** `test_late_decision_of_an_abandoned_coordinator_is_refused`, `test_restarted_pair_does_not_report_its_last_commit`.

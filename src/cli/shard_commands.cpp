@@ -16,6 +16,7 @@
 #include "cli/option_values.h"
 #include "distributed/message_signer.h"
 #include "fleet/registration.h"
+#include "sql/distribution/pair_changes.h"
 #include "sql/distribution/pair_fence.h"
 
 namespace holdfast::cli {
@@ -118,8 +119,10 @@ class ShardAdministrator {
     for (const ShardAssignment& move : plan_moves(map, pair)) move_shards(move);
     if (pair == kFirstPair)
       return fmt::print("{} has no shards, but stays as the first pair\n", options_.pair_name);
-    run_query(fmt::format("SET {} = {}; SELECT holdfast_remove_pair({})", sql::kComparisonSetting,
-                          is_absent ? "off" : "on", to_integer(pair) + 1));
+    // A pair that has lost its addition has also lost its decisions.
+    run_query(fmt::format("SET {} = {}; SET {} = on; SELECT holdfast_remove_pair({})",
+                          sql::kComparisonSetting, is_absent ? "off" : "on",
+                          sql::kInDoubtRollbackSetting, to_integer(pair) + 1));
     finish_removal({pair});
   }
 

@@ -113,6 +113,7 @@ def test_late_decision_of_an_abandoned_coordinator_is_refused(create_database, h
     database.pair_uris = [make_conninfo(uri, host=second_host) for uri in database.pair_uris]
     sell_seat(administrator, database.keys[0], "Bob", seat=2)
     administrator.execute("SET holdfast.compare_catalogs = off")
+    administrator.execute("SET holdfast.roll_back_in_doubt = on")
     gateway_pid = cluster.fetch_status()["gateways"][0]["pid"]
     node_pids = [[node.pid for node in cluster.fetch_pair(index).nodes] for index in range(3)]
     commit = start_blocked_commit(database, connection, blocker)

@@ -218,5 +218,6 @@ def test_branches_of_an_abandoned_coordinator_are_rolled_back(create_database):
     first_connection = database.open_connection(options="-c lock_timeout=20s")
     kill_nodes(database.cluster, database.cluster.fetch_pair(2).nodes)
     first_connection.execute("SET holdfast.compare_catalogs = off")
+    first_connection.execute("SET holdfast.roll_back_in_doubt = on")
     first_connection.execute("SELECT holdfast_abandon_pair(3)")
     assert fetch_owners(first_connection, database.keys[:2]) == [None, None]

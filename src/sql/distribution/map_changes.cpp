@@ -193,10 +193,10 @@ void publish_shard_map(ShardMap map, ExecutionContext& context) {
 }
 
 void run_operation(const MapReplacement& replacement, ExecutionContext& context) {
+  const ShardMap map = lock_shard_map(context);
   // After a forced promotion, either pair may have the rows of moves that its map lacks. A joining
   // pair may have no map yet.
-  if (const ShardMap map = lock_shard_map(context);
-      !map.pairs.empty() && map.version + 1 != replacement.map.version) {
+  if (!map.pairs.empty() && map.version + 1 != replacement.map.version) {
     throw SqlException(
         {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
          .message = "cannot change the shard map: the pairs have different versions of it",
@@ -204,6 +204,10 @@ void run_operation(const MapReplacement& replacement, ExecutionContext& context)
                                to_integer(context.distribution->get_own_pair()) + 1, map.version,
                                replacement.map.version - 1),
          .hint = "Call holdfast_repair_pair() first for each pair that has lost commits."});
+  }
+  for (const PairIndex pair : map.list_active_pairs()) {
+    if (replacement.map.has_state(pair, PairState::kRemoved) && is_comparison_disabled(context))
+      wait_for_decisions(pair, context);
   }
   replace_shard_map(replacement.map, context);
 }

@@ -11,6 +11,7 @@
 #include "sql/distribution/pair_fence.h"
 #include "sql/distribution/sequence_shares.h"
 #include "sql/distribution/shared_state.h"
+#include "txn/commit_decisions.h"
 #include "txn/distribution_counters.h"
 #include "txn/shard_lock.h"
 
@@ -18,6 +19,8 @@ namespace holdfast::sql {
 namespace {
 
 constexpr std::uint32_t kMaxSequencePeriod = 1 << 20;
+// Longer than a running coordinator holds a commit during its abandonment.
+constexpr Duration kDecisionTimeout = std::chrono::seconds(10);
 // In kShardLockSpace. The transaction that abandons a pair locks it, and that pair's key.
 constexpr std::string_view kAbandonmentLockKey = "x";
 
@@ -103,6 +106,7 @@ void publish_removal(PairIndex pair, ExecutionContext& context) {
 
 // For a pair that has no session any more, as after a forced promotion that has lost its addition.
 void remove_absent_pair(PairIndex pair, ShardMap map, ExecutionContext& context) {
+  wait_for_decisions(pair, context);
   run_operation(PairListLock{}, context);
   map.pairs[to_integer(pair)].state = PairState::kRemoved;
   ++map.version;
@@ -187,6 +191,41 @@ void abandon_pair(PairIndex pair, ExecutionContext& context) {
     if (assignment.pair == pair) map.assign_shards({assignment.shards, kFirstPair});
   }
   remove_absent_pair(pair, std::move(map), context);
+}
+
+void wait_for_decisions(PairIndex coordinator, ExecutionContext& context) {
+  if (context.session.get_setting(kInDoubtRollbackSetting) == "on") return;
+  context.access.assert_write_thread();
+  const TransactionManager& manager = context.access.get_manager();
+  // The coordinator's gate holds the commits of the branches that prepare later.
+  std::vector<std::string> names;
+  for (const CommitReference& reference : list_prepared_branches(manager)) {
+    if (reference.coordinator == coordinator) names.push_back(reference.format_name());
+  }
+  const auto has_no_undecided_write = [&](const std::string& name) {
+    const PreparedTransaction* branch =
+        manager.versions.get_prepared_transactions().find_by_global_id(name);
+    return branch == nullptr ||
+           manager.versions.get_table().find_transaction(branch->holder_id) == nullptr;
+  };
+  constexpr Duration kInterval = std::chrono::milliseconds(100);
+  for (Duration wait_time{};; wait_time += kInterval) {
+    std::erase_if(names, has_no_undecided_write);
+    if (names.empty()) return;
+    if (wait_time >= kDecisionTimeout) break;
+    context.access.sleep_for(kInterval);
+  }
+  throw SqlException(
+      {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+       .message = fmt::format("cannot remove pair {}: it has coordinated commits that are in doubt",
+                              to_integer(coordinator) + 1),
+       .detail = fmt::format("Pair {} has {} in pg_prepared_xacts, such as '{}'. Their COMMIT may "
+                             "have succeeded.",
+                             to_integer(context.distribution->get_own_pair()) + 1, names.size(),
+                             names.front()),
+       .hint = fmt::format("Start the pair, so that it decides them. If it is lost, run COMMIT "
+                           "PREPARED on each pair for those that have succeeded, and SET {} = on.",
+                           kInDoubtRollbackSetting)});
 }
 
 std::vector<PairIndex> list_pending_abandonments(const LockState& locks) {

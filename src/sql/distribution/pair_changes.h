@@ -9,6 +9,8 @@
 namespace holdfast::sql {
 
 inline constexpr Duration kAbandonmentDelay = std::chrono::seconds(5);
+// With the value on, a pair is removed without its help although its commits are in doubt.
+inline constexpr std::string_view kInDoubtRollbackSetting = "holdfast.roll_back_in_doubt";
 
 // Gives the pair the next index, and half of one pair's share of the sequences.
 void reserve_pair_slot(PairId pair_id, ExecutionContext& context);
@@ -19,6 +21,10 @@ void remove_empty_pair(PairIndex pair, ExecutionContext& context);
 // Removes a pair without its help. The first pair gets its shards, but not their rows. It waits for
 // kAbandonmentDelay first; see engine/abandonment_monitor.h.
 void abandon_pair(PairIndex pair, ExecutionContext& context);
+// Precedes the removal of `coordinator` without its help, on each remaining pair. Waits until its
+// branches that are prepared here have ended, and throws 55000 after a timeout: their COMMIT may
+// have succeeded, and the removal would roll them back.
+void wait_for_decisions(PairIndex coordinator, ExecutionContext& context);
 // Returns the pairs that open transactions of the first pair are abandoning. Never suspends.
 std::vector<PairIndex> list_pending_abandonments(const LockState& locks);
 // For an abandoned pair. Stores `map`, which no longer has it, once no transaction uses a shard.
