@@ -9,6 +9,6 @@
 **Fix.** Its result has its changes of settings and `currval`, and its last position in each sequence that it has set, also if it fails. The origin sets every pair to the furthest position, which is the result of one order of the rows.
 Taking the last pair's position is one too, but would move back a sequence that a trigger keeps ahead of its table's ids.
 
-**Still open.** The pairs run in parallel, so a trigger does not see what it has set on another pair in the same statement. A counter in a setting then has one pair's count.
+A trigger did not see what it had set on another pair in the same statement. That has [its own fix](parallel-triggers-lose-setting-changes.md).
 
 **Test.** `tests/distributed/test_trigger_effects.py`.

@@ -5,6 +5,7 @@
 #include "request/branch_work.h"
 #include "request/portable_state.h"
 #include "request/request_runner.h"
+#include "request/sequential_calls.h"
 #include "request/session_changes.h"
 #include "request/string_staging.h"
 #include "session/session_activity.h"
@@ -28,6 +29,15 @@ VersionStore& get_versions(const Session& session) {
   return session.handle->get_link().get_manager().versions;
 }
 
+// Returns the answers of the earlier pairs of a sequential write, and then `answers`.
+std::vector<std::string_view> join_answers(const std::optional<SequentialCalls>& calls,
+                                           std::span<const std::string_view> answers) {
+  std::vector<std::string_view> joined_answers;
+  if (calls) joined_answers.assign(calls->answers.begin(), calls->answers.end());
+  joined_answers.insert(joined_answers.end(), answers.begin(), answers.end());
+  return joined_answers;
+}
+
 // Runs what the OperationResults in `answers` leave to this pair, and the continuation of the
 // statement. Returns the sum of their row counts. Suspends before it changes the session.
 std::uint64_t run_follow_up_operations(SessionEnvironment& environment, Session& session,
@@ -35,13 +45,17 @@ std::uint64_t run_follow_up_operations(SessionEnvironment& environment, Session&
   std::uint64_t row_count = 0;
   std::uint64_t map_version = 0;
   std::vector<sql::RemoteOperation> operations;
-  for (const std::string_view answer : answers) {
+  const std::optional<SequentialCalls> calls = find_sequential_calls(session);
+  for (const std::string_view answer : join_answers(calls, answers)) {
     auto result = decode_value<sql::OperationResult>(answer);
+    std::erase_if(result.returned_operations, [](const sql::RemoteOperation& operation) {
+      return std::holds_alternative<sql::SettingOverrides>(operation);
+    });
     row_count += result.row_count;
     map_version = std::max(map_version, result.map_version);
     std::ranges::move(result.returned_operations, std::back_inserter(operations));
   }
-  if (!session.routing->continuation.empty())
+  if (!calls && !session.routing->continuation.empty())
     operations.push_back(decode_value<sql::RemoteOperation>(session.routing->continuation));
   if (operations.empty()) return row_count;
   session.distribution->start_step(/*is_redirected=*/false, map_version);
@@ -55,7 +69,8 @@ std::uint64_t run_follow_up_operations(SessionEnvironment& environment, Session&
 void run_setvals_of_answers(SessionEnvironment& environment, Session& session,
                             std::span<const std::string_view> answers) {
   std::vector<sql::RemoteOperation> operations;
-  for (const std::string_view answer : answers) {
+  const std::optional<SequentialCalls> calls = find_sequential_calls(session);
+  for (const std::string_view answer : join_answers(calls, answers)) {
     for (auto& operation : decode_value<sql::OperationResult>(answer).returned_operations) {
       if (std::holds_alternative<sql::SequenceAssignment>(operation))
         operations.push_back(std::move(operation));
@@ -202,9 +217,7 @@ void RequestRunner::run_routed_step() {
   if (distribution.next_copy_pair) session_.routing.edit().copy_pair = distribution.next_copy_pair;
   if (command_type_ == kRoutingInputType || routing.awaited_calls == AwaitedCalls::kVotes) return;
   forget_step_route();
-  if (distribution.has_operations()) {
-    BranchCoordinator(environment_, session_).send_operations(distribution.take_operations());
-  }
+  if (distribution.has_operations()) send_step_operations(environment_, session_);
 }
 
 std::vector<std::string_view> RequestRunner::read_call_answers() {
@@ -277,6 +290,12 @@ bool RequestRunner::defer_copy_end(std::uint64_t row_count) {
 
 void RequestRunner::finish_calls() {
   const auto answers = read_call_answers();
+  if (auto calls = find_sequential_calls(session_); calls && !calls->uncalled_pairs.empty()) {
+    apply_session_changes(environment_, session_, answers);
+    record_sequential_answers(*calls, answers, session_);
+    forget_step_route();
+    return call_next_pair(std::move(*calls), environment_, session_);
+  }
   const bool are_votes = session_.routing->awaited_calls == AwaitedCalls::kVotes;
   const std::uint64_t row_count =
       are_votes ? 0 : run_follow_up_operations(environment_, session_, answers);

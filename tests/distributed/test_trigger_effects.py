@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pytest
 from distributed_database import fetch_owners, sell_seat
-from postgres_tools import query_value
+from postgres_tools import query_column, query_value, start_call
 from psycopg import errors
 
 KEYLESS_UPDATE = "UPDATE seats SET owner = 'Ada' WHERE seat = 1"
@@ -172,10 +172,84 @@ def test_deferred_trigger_of_a_vote_changes_the_session(database, connection, en
     assert query_value(connection, "SELECT pg_advisory_unlock(5)")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the pairs run the trigger in parallel")
-def test_trigger_counts_all_rows_in_a_setting(database):
-    with database.open_connection() as connection:
-        count = "current_setting('app.count')::int + 1"
-        create_trigger(connection, f"PERFORM set_config('app.count', ({count})::text, false)")
-        connection.execute(f"SET app.count = 0; {KEYLESS_UPDATE}")
+INCREMENT = "PERFORM set_config('app.count', (current_setting('app.count')::int + 1)::text, {})"
+
+
+def add_after_trigger(connection, body):
+    connection.execute(
+        f"""CREATE OR REPLACE FUNCTION run_late_effect() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN {body}; RETURN NULL; END $$;
+        CREATE TRIGGER late AFTER UPDATE ON seats
+            FOR EACH ROW EXECUTE FUNCTION run_late_effect()""",
+        prepare=False,
+    )
+
+
+@pytest.mark.parametrize("is_local", [False, True], ids=["session", "local"])
+@pytest.mark.parametrize("skipped_pair", [0, 1, 2, 3])
+@pytest.mark.parametrize("timing", ["BEFORE", "AFTER"])
+def test_trigger_counts_all_rows_in_a_setting(connection, timing, skipped_pair, is_local):
+    bodies = [INCREMENT.format(is_local), "NULL"]
+    create_trigger(connection, bodies[timing != "BEFORE"])
+    add_after_trigger(connection, bodies[timing != "AFTER"])
+    condition = f"seat = 1 AND holdfast_key_pair(service_id) <> {skipped_pair}"
+    row_count = query_value(connection, f"SELECT count(*) FROM seats WHERE {condition}")
+    connection.execute("SET app.count = 0")
+    with connection.transaction():
+        update = f"UPDATE seats SET owner = current_setting('app.count') WHERE {condition}"
+        assert connection.execute(update).rowcount == row_count
+        assert query_value(connection, "SHOW app.count") == str(row_count)
+    assert query_value(connection, "SHOW app.count") == str(0 if is_local else row_count)
+    owners = query_column(connection, f"SELECT owner::int FROM seats WHERE {condition} ORDER BY 1")
+    assert owners == (list(range(row_count)) if timing == "BEFORE" else [0] * row_count)
+
+
+def test_flag_that_before_triggers_set_and_after_triggers_clear_ends_cleared(database, connection):
+    create_trigger(connection, "SET app.flag = 'on'")
+    add_after_trigger(connection, restrict_to_key(database.keys[0], "SET app.flag = 'off'"))
+    assert connection.execute(KEYLESS_UPDATE).rowcount == 60
+    assert query_value(connection, "SHOW app.flag") == "off"
+
+
+def test_count_of_both_before_and_after_triggers_is_refused(connection):
+    create_trigger(connection, INCREMENT.format(False))
+    add_after_trigger(connection, INCREMENT.format(False))
+    connection.execute("SET app.count = 0")
+    with pytest.raises(errors.FeatureNotSupported, match="both before and after"):
+        connection.execute(KEYLESS_UPDATE)
+    assert query_value(connection, "SHOW app.count") == "0"
+
+
+def test_sequential_write_sees_no_row_that_its_trigger_inserts(database, connection):
+    insert = "INSERT INTO seats (service_id, seat) VALUES ({}, 6)"
+    inserts = "; ".join(insert.format(key) for key in database.keys[1:])
+    create_trigger(connection, INCREMENT.format(False))
+    add_after_trigger(connection, restrict_to_key(database.keys[0], inserts))
+    connection.execute("SET app.count = 0")
+    assert connection.execute(f"{KEYLESS_UPDATE} OR seat = 6").rowcount == 60
+    assert query_column(connection, "SELECT owner FROM seats WHERE seat = 6") == [None, None]
+    assert query_value(connection, "SHOW app.count") == "60"
+
+
+def test_sequential_write_survives_takeovers(create_database):
+    database = create_database(3)
+    with database.open_connection() as connection, database.open_connection() as blocker:
+        create_trigger(connection, INCREMENT.format(False))
+        for session in connection, blocker:
+            session.execute("SET app.count = 0")
+        with blocker.transaction():
+            sell_seat(blocker, database.keys[1], "Bob")
+            update = start_call(connection.execute, KEYLESS_UPDATE)
+            database.wait_for_waiters(1, 1)
+            for pair_index in range(2):
+                database.cluster.kill_node("primary", pair_index)
+        assert update.result(timeout=60).rowcount == 60
         assert query_value(connection, "SHOW app.count") == "60"
+
+
+@pytest.mark.xfail(raises=errors.AssertFailure, reason="later pairs have not written their rows")
+def test_after_trigger_sees_the_count_of_all_before_triggers(database):
+    with database.open_connection() as connection:
+        create_trigger(connection, INCREMENT.format(False))
+        add_after_trigger(connection, "ASSERT current_setting('app.count') = '60'")
+        connection.execute(f"SET app.count = 0; {KEYLESS_UPDATE}")

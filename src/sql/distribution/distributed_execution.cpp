@@ -20,6 +20,7 @@
 #include "sql/distribution/restore_points.h"
 #include "sql/distribution/returned_setvals.h"
 #include "sql/distribution/row_forwarding.h"
+#include "sql/distribution/sequential_write.h"
 #include "sql/distribution/shard_move.h"
 #include "sql/nested_execution.h"
 #include "sql/notifications.h"
@@ -142,23 +143,6 @@ ExecutionResult run_and_repeat(RepeatedStatement repetition, ExecutionContext& c
   return result;
 }
 
-// Applies each SettingOverrides in place of the previous one.
-class OverrideApplier {
- public:
-  explicit OverrideApplier(SessionServices& session) : session_(session) {}
-
-  void apply_overrides(const SettingOverrides& overrides) {
-    for (const auto& [name, value] : std::exchange(replaced_values_, {}))
-      session_.exchange_local_setting(name, value);
-    for (const auto& [name, value] : overrides.values)
-      replaced_values_[name] = session_.exchange_local_setting(name, value);
-  }
-
- private:
-  SessionServices& session_;
-  std::map<std::string, std::optional<std::string>> replaced_values_;
-};
-
 }  // namespace
 
 ShardList route_nested_plan(const PreparedPlan& plan, std::span<const Value> parameters,
@@ -248,6 +232,7 @@ std::optional<std::span<const std::string_view>> route_statement(const Statement
   RepeatedStatement repetition = make_repetition(call, Kind::kWrite, context);
   repetition.choices.catalog_hash = hash_bound_objects(plan, context);
   distribution.add_operation(std::move(repetition), context);
+  choose_write_order(plan, context);
   return {};
 }
 
@@ -292,6 +277,7 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
   OperationResult result;
   DataAccess& access = context.access;
   context.distribution->read_map(context);  // Waits if this pair's activation is still prepared.
+  OverrideApplier override_applier(context.session);
   const auto repeat_statement = [&](const RepeatedStatement& repetition) {
     DistributionContext::lock_any_shard(context);
     Statement statement = parse_script(repetition.text).at(0);
@@ -342,6 +328,12 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
         throw_different_binding();
     };
     check_binding();
+    const absl::Cleanup reset_callback = [&] { context.distribution->on_rows_written = nullptr; };
+    if (is_sequential_write(operations) && !repetition.is_nested) {
+      context.distribution->on_rows_written = [&](ExecutionContext& statement_context) {
+        override_applier.finish_row_phase(statement_context);
+      };
+    }
     DiscardingSink sink;
     const ExecutionResult execution =
         execute_statement(statement, repetition.parameter_types, parameters, {}, context, sink);
@@ -356,7 +348,6 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
   };
   if (context.distribution->is_origin()) run_returned_assignments(operations, context);
   std::optional<RowBatchApplier> applier;
-  OverrideApplier override_applier(context.session);
   const Overloaded dispatch_operation{
       repeat_statement,
       [&](const SettingOverrides& overrides) { override_applier.apply_overrides(overrides); },

@@ -96,6 +96,7 @@ void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_v
   next_copy_pair.reset();
   batch_addresses_.clear();
   key_checks_.clear();
+  on_rows_written = nullptr;
   unaligned_counter_ids.clear();
   restarted_counter_ids.clear();
 }
@@ -135,6 +136,7 @@ void DistributionContext::discard_route() {
   }
   next_copy_pair.reset();
   key_checks_.clear();
+  on_rows_written = nullptr;
 }
 
 const ShardMapPtr& DistributionContext::read_map(const ExecutionContext& context) {

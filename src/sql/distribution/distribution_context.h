@@ -232,6 +232,10 @@ class DistributionContext final : public IdSource {
   bool allows_paged_scan = false;
   std::size_t page_size = 0;
   std::optional<PausedScan> paused_scan;  // Set by SplitPlan::run_fragments().
+  // Precedes the foreign key actions and the AFTER triggers of the outermost statement, if set.
+  std::function<void(ExecutionContext&)> on_rows_written;
+  // Receives the lowercase name of each setting that current_setting reads, unless null.
+  std::set<std::string>* read_setting_names = nullptr;
   // Of sequences whose positions on the other pairs arrive only after this step.
   std::vector<TreeId> unaligned_counter_ids;
   // Of sequences that this step has created or restarted, as the other pairs do only after it.

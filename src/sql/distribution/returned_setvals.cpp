@@ -36,6 +36,11 @@ std::vector<RemoteOperation> take_returned_operations(ExecutionContext& context)
       assignment->position = get_sequence_position(
           read_sequence(assignment->sequence_id, context.access), context.access);
     }
+    // See sequential_write.h.
+    if (auto* overrides = std::get_if<SettingOverrides>(&entry.operation)) {
+      if (!entry.settings) continue;
+      overrides->values = *entry.settings;
+    }
     operations.push_back(std::move(entry.operation));
   }
   return operations;

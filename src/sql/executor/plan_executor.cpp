@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/fiber.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/executor/run_plan.h"
 #include "sql/planner/parallel_plans.h"
 #include "sql/types/storage_encoding.h"
@@ -91,6 +92,9 @@ PlanExecutor::StepResult PlanExecutor::run_step(ExecutionContext& context, RowSi
   result_.finish_execution();
   pause_history_ = {};
   if (failure) std::rethrow_exception(failure);
+  if (context.distribution != nullptr && context.caller == nullptr &&
+      context.distribution->on_rows_written)
+    context.distribution->on_rows_written(context);
   foreign_keys_.finish_statement();
   runtime_.release_all_memory();
   return result;
