@@ -317,11 +317,11 @@ class CallResolver {
     const bool has_default = arguments.size() == 3;
     ResolvedList values = {arguments.front()};
     if (has_default) values.push_back(arguments.back());
-    if (const ValueType& value_type = values.front()->type;
-        value_type.domain_id != kNoObject && values.back()->type.id == TypeId::kUnknown) {
-      values.back() = make_domain_cast(
-          coerce_to_parameter(state_, values.back(), value_type.id, value_type.domain_id),
-          value_type.domain_id, values.back()->location);
+    for (ResolvedPtr& value : values) {
+      const ValueType& other = (&value == &values.front() ? values.back() : values.front())->type;
+      if (other.domain_id == kNoObject || value->type.id != TypeId::kUnknown) continue;
+      value = make_domain_cast(coerce_to_parameter(state_, value, other.id, other.domain_id),
+                               other.domain_id, value->location);
     }
     ValueType type = coerce_to_common_type(state_, values, node_.name, location_);
     arguments.front() = values.front();

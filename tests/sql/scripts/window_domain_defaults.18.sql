@@ -15,3 +15,7 @@ PREPARE previous_fares AS SELECT lag(fare, 1, $1) OVER (ORDER BY id) FROM fares
 EXECUTE previous_fares('1.239')
 CREATE VIEW previous_fares AS SELECT id, lag(fare, 1, '1.239') OVER (ORDER BY id) FROM fares
 SELECT * FROM previous_fares ORDER BY id
+-- So does an untyped value beside a default that has a domain.
+SELECT lag('1.239', 1, fare) OVER (ORDER BY id), pg_typeof(lead('1', 1, fare) OVER ())::text FROM fares
+SELECT lag('-1', 1, fare) OVER (ORDER BY id) FROM fares
+SELECT lag(NULL, 1, fee) OVER (ORDER BY id) FROM fares
