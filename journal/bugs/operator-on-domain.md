@@ -17,7 +17,6 @@ and those of a declared operator to its domains. A SQL body is printed without a
 
 `= ANY` silently used the built-in operator. It now gives 0A000, as for any other declared operator.
 
-**Remaining.** PL/pgSQL's simple `CASE` ignores the operator, because its hidden variable has no domain. A third tester found that the lost cast makes a stored `JOIN ... USING` of such casts fail with 0A000 when it is resolved again.
-That is a regression, but the fix stays, because the former bug gave wrong rows. Both need a node for the cast, which was not attempted. `test_known_differences.py` has the cases.
+A third tester found that PL/pgSQL's simple `CASE` still ignored the operator, and that a stored `JOIN ... USING` of casts failed. Those are fixed [here](domain-operator-in-constructs.md) and [here](stored-query-loses-domain-cast.md).
 
 **Tests.** `domain_operators.18.sql`, `copied_domain_operators.18.sql`, and `user_operators.sql` in the dump tests.

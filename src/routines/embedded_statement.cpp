@@ -45,6 +45,11 @@ sql::NameConflictRule read_conflict_setting(const sql::SessionServices& session)
   return value == "use_column" ? kUseColumn : kError;
 }
 
+// An argument of dynamic SQL and the operand of a CASE statement have the type of their value.
+bool has_declared_type(const VariableScope& scope, VariableIndex variable) {
+  return scope.program != nullptr && scope.declared_types[variable].id != TypeId::kUnspecified;
+}
+
 }  // namespace
 
 // The variable, or the field of one, that a parameter stands for.
@@ -52,14 +57,14 @@ struct VariableUse {
   VariableIndex variable;
   TypeId variable_type;
   LayoutPtr layout;
-  sql::ObjectId domain_id;  // Of an argument of dynamic SQL.
+  sql::ObjectId domain_id;  // Of a variable without a declared type.
   std::optional<std::size_t> field_index;
 
   [[nodiscard]] bool matches_scope(const VariableScope& scope) const {
     if (variable >= scope.values.size()) return false;
     const TypedValue& current = scope.values[variable];
     return current.type == variable_type &&
-           (scope.program != nullptr || current.domain_id == domain_id) &&
+           (has_declared_type(scope, variable) || current.domain_id == domain_id) &&
            (current.layout && layout ? *current.layout == *layout : current.layout == layout);
   }
 
@@ -121,7 +126,7 @@ class ScopeResolver final : public sql::VariableSource {
     auto [variable, name_count] = *find_variable(names);
     const TypedValue& current = scope_.values[variable];
     VariableUse use{variable, current.type, current.layout, current.domain_id};
-    const VariableType declared = scope_.program != nullptr
+    const VariableType declared = has_declared_type(scope_, variable)
                                       ? scope_.declared_types[variable]
                                       : VariableType{.domain_id = current.domain_id};
     sql::ValueType type = make_variable_type(

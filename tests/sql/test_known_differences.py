@@ -24,10 +24,7 @@ UNVALIDATED = """CREATE DOMAIN seat AS int; CREATE TABLE tickets AS SELECT 500::
 OPERATOR = """CREATE DOMAIN code AS text;
     CREATE FUNCTION is_equal(code, code) RETURNS bool RETURN lower($1) = lower($2);
     CREATE OPERATOR = (LEFTARG = code, RIGHTARG = code, FUNCTION = is_equal)"""
-SIMPLE_CASE = """CREATE FUNCTION is_first(value code) RETURNS bool LANGUAGE plpgsql
-    AS $$BEGIN CASE value WHEN 'a' THEN RETURN true; ELSE RETURN false; END CASE; END$$"""
-USING_JOIN = """CREATE TABLE codes AS SELECT 'a'::code AS a; CREATE MATERIALIZED VIEW matches AS
-    SELECT a FROM (SELECT a::text FROM codes) x JOIN (SELECT a::text FROM codes) y USING (a)"""
+CODES = "CREATE TABLE codes AS SELECT 'a'::code AS a"
 
 CASES = {
     "domain_in_a_created_column": (COLUMN, "INSERT INTO fares VALUES ('{1.234}')", "TABLE fares"),
@@ -45,8 +42,8 @@ CASES = {
     "daylight_saving_keyword": ("SELECT timestamptz '2020-01-02 10:00:01 MET DST'",),
     "inserted_value_of_the_domain": (UNVALIDATED, "INSERT INTO tickets TABLE tickets"),
     "assigned_value_of_the_domain": (UNVALIDATED, "UPDATE tickets SET number = number"),
-    "domain_operator_in_a_case_statement": (OPERATOR, SIMPLE_CASE, "SELECT is_first('A')"),
-    "join_of_casts_from_a_domain": (OPERATOR, USING_JOIN, "REFRESH MATERIALIZED VIEW matches"),
+    "domain_operator_with_any": (OPERATOR, "SELECT 'A'::code = ANY (ARRAY['a'::code])"),
+    "domain_operator_with_using": (OPERATOR, CODES, "SELECT FROM codes JOIN codes y USING (a)"),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
     "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),
 }

@@ -68,7 +68,7 @@ StandaloneExpression bind_stored_expression(const StoredExpression& expression,
 }
 
 ViewQuery define_view_query(const ast::Query& query, const BindingContext& context) {
-  auto tree = std::make_shared<ResolvedQuery>(*resolve_query(query, {}, context).query);
+  auto tree = std::make_shared<ResolvedQuery>(*resolve_stored_query(query, context));
   const auto reject_transition_table = [](const ResolvedExpression& node,
                                           EnclosingQueries /*queries*/) {
     const auto* call = node.find_node<resolved::Call>();

@@ -59,7 +59,7 @@ std::vector<StoredQuery> define_routine_body(CatalogEditor& editor,
   for (const ast::QueryPtr& statement : statements) {
     StoredQuery& query = body.emplace_back();
     editor.resolve_under_locks([&](const BindingContext& context) {
-      query = encode_query(resolve_query(*statement, {}, context).query);
+      query = encode_query(resolve_stored_query(*statement, context));
       return collect_dependencies(query);
     });
   }

@@ -6,6 +6,7 @@
 #include <array>
 #include <utility>
 
+#include "sql/catalog/routines.h"
 #include "sql/resolved/tree_walk.h"
 #include "sql/resolver/coercion.h"
 #include "sql/resolver/collation_derivation.h"
@@ -22,12 +23,13 @@ namespace {
 using enum ast::BooleanOperation::Kind;
 using enum resolved::SharedOperands::Syntax;
 
+constexpr std::size_t kMaxRepeatedNodeCount = 16;
+
 // Collects the operands that several comparisons read but that must not be repeated.
 class SharedOperandList {
  public:
   // Replaces each of `operands` with an expression that the argument of wrap_result() may repeat.
   void share_operands(ResolvedList& operands) {
-    constexpr std::size_t kMaxRepeatedNodeCount = 16;
     for (ResolvedPtr& operand : operands) {
       if (operand->type.id == TypeId::kUnknown) continue;
       const TreeProperties properties = compute_properties(*operand);
@@ -165,6 +167,49 @@ ResolvedPtr extract_in_list_array(ResolverState& state, TypeId operand_type,
   return make_resolved(resolved::ArrayConstructor{}, type, std::move(values));
 }
 
+// Returns the values of an IN list if an operator on a domain applies to any, else nothing.
+// `array` is the result of extract_in_list_array(), and `elements` are the other values.
+ResolvedList list_domain_operands(const ResolverState& state, std::string_view name,
+                                  const ResolvedPtr& operand, const ResolvedPtr& array,
+                                  const ResolvedList& elements) {
+  const auto has_operator = [&](const ResolvedPtr& value) {
+    return find_domain_operator(state, {.name = std::string(name)}, {operand, value}) != nullptr;
+  };
+  // The elements of `array` keep their domain only if all of them and `operand` have it.
+  const auto convert_element = [&](const ResolvedPtr& value) {
+    ValueType type = value->type;
+    type.domain_id =
+        array->type.domain_id == operand->type.domain_id ? array->type.domain_id : kNoObject;
+    return make_resolved(value->node, type, value->arguments, value->location);
+  };
+  if ((array == nullptr || !has_operator(convert_element(array->arguments[0]))) &&
+      std::ranges::none_of(elements, has_operator))
+    return {};
+  ResolvedList values;
+  if (array != nullptr)
+    std::ranges::transform(array->arguments, std::back_inserter(values), convert_element);
+  values.insert(values.end(), elements.begin(), elements.end());
+  return values;
+}
+
+// Resolves an IN list to one comparison for each of `values`, from list_domain_operands().
+ResolvedPtr compare_with_each_value(ResolverState& state, const ast::InList& node,
+                                    const ResolvedPtr& operand, const ResolvedList& values,
+                                    ast::Location location) {
+  const std::string_view name = node.is_negated ? "<>" : "=";
+  const bool can_repeat = values.size() == 1 || is_repeatable(*operand, state.context.catalog);
+  ResolvedList tests;
+  for (const ResolvedPtr& value : values) {
+    state.check_interrupts();
+    const ResolvedPtr call =
+        can_repeat ? try_compare_by_domain_operator(state, name, {operand, value}, location)
+                   : nullptr;
+    tests.push_back(call != nullptr ? call
+                                    : compare_rows(state, name, {operand}, {value}, location));
+  }
+  return make_boolean_operation(node.is_negated ? kAnd : kOr, tests, location);
+}
+
 // Returns the arguments of an ANY or ALL subquery.
 ResolvedList compare_with_outputs(NameScope& scope, const ast::Subquery& node,
                                   const ResolvedQuery& query, ast::Location location) {
@@ -202,6 +247,17 @@ ValueType get_subquery_type(ast::Subquery::Kind kind, const ResolvedQuery& query
 }
 
 }  // namespace
+
+bool is_repeatable(const ResolvedExpression& value, CatalogReader& catalog) {
+  TreeProperties properties = compute_properties(value);
+  visit_nodes(value, {[&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
+                if (const auto* call = node.find_node<resolved::RoutineCall>())
+                  properties.is_volatile |=
+                      get_called_routine(*call, catalog)->volatility == Volatility::kVolatile;
+              }});
+  return properties.node_count <= kMaxRepeatedNodeCount && !properties.is_volatile &&
+         !properties.has_subquery;
+}
 
 ResolvedPtr make_boolean_operation(ast::BooleanOperation::Kind kind, const ResolvedList& operands,
                                    ast::Location location) {
@@ -345,6 +401,9 @@ ResolvedPtr resolve_in_list(NameScope& scope, const ast::InList& node, ast::Loca
   } else {
     ResolvedList elements = resolve_expressions(scope, node.elements);
     const ResolvedPtr array = extract_in_list_array(state, operand[0]->type.id, elements);
+    if (const ResolvedList values = list_domain_operands(state, name, operand[0], array, elements);
+        !values.empty())
+      return compare_with_each_value(state, node, operand[0], values, location);
     if (elements.size() + (array != nullptr ? 1 : 0) > 1) shared_operands.share_operands(operand);
     if (array != nullptr) {
       tests.push_back(

@@ -20,6 +20,9 @@ ResolvedPtr resolve_array_comparison(NameScope& scope, const ast::ArrayCompariso
                                      ast::Location location);
 ResolvedPtr resolve_subquery(NameScope& scope, const ast::Subquery& node, ast::Location location);
 
+// Returns whether `value` is small, and has the same result each time that a row evaluates it.
+bool is_repeatable(const ResolvedExpression& value, CatalogReader& catalog);
+
 // Flattens nested operands of the same kind. The AND or OR of one operand is that operand.
 ResolvedPtr make_boolean_operation(ast::BooleanOperation::Kind kind, const ResolvedList& operands,
                                    ast::Location location);

@@ -23,6 +23,27 @@
 namespace holdfast::sql {
 namespace {
 
+// Returns `value` in an explicit cast to its base type if it has a domain or an element domain.
+ResolvedPtr cast_to_base_type(const ResolvedPtr& value) {
+  ValueType type = value->type;
+  type.domain_id = type.element_domain_id = kNoObject;
+  // COLLATE stays outermost.
+  if (value->has_node<resolved::Collate>()) {
+    return make_resolved(value->node, type, {cast_to_base_type(value->arguments[0])},
+                         value->location);
+  }
+  if (value->type.domain_id == kNoObject && value->type.element_domain_id == kNoObject)
+    return value;
+  return make_resolved(resolved::Cast{.is_explicit = true}, type, {value}, value->location);
+}
+
+// Returns whether an operator `=` is declared for two operands with the domain of `type`.
+bool has_domain_equality(const ResolverState& state, const ValueType& type) {
+  if (type.domain_id == kNoObject) return false;
+  const ResolvedPtr operand = make_resolved(resolved::Operand{}, type);
+  return find_domain_operator(state, {.name = "="}, {operand, operand}) != nullptr;
+}
+
 class NodeResolver {
  public:
   NodeResolver(NameScope& scope, ast::Location location)
@@ -117,11 +138,19 @@ class NodeResolver {
     ResolvedList conditions;
     // The default result is first, because it has priority in choosing the common type.
     ResolvedList results(1);
+    // An operator on a domain cannot read an Operand, so each condition then has its own copy.
+    const bool repeats_operand = operand != nullptr && has_domain_equality(state_, operand->type) &&
+                                 is_repeatable(*arguments[0], state_.context.catalog);
+    if (repeats_operand) operand = std::exchange(arguments, {}).front();
     for (const ast::CaseBranch& branch : node.branches) {
       const ast::Location location = get_start_location(*branch.condition);
       ResolvedPtr condition = resolve_expression(scope_, *branch.condition);
       if (operand != nullptr) {
-        condition = make_operator_call(state_, "=", operand, condition, location);
+        const ResolvedPtr call = repeats_operand ? try_compare_by_domain_operator(
+                                                       state_, "=", {operand, condition}, location)
+                                                 : nullptr;
+        condition =
+            call != nullptr ? call : make_operator_call(state_, "=", operand, condition, location);
       }
       conditions.push_back(
           coerce_argument(state_, condition, TypeId::kBool, "CASE/WHEN", location));
@@ -136,12 +165,14 @@ class NodeResolver {
       arguments.push_back(results[index + 1]);
     }
     arguments.push_back(results[0]);
-    return make_node(resolved::Case{.has_operand = operand != nullptr}, type, std::move(arguments));
+    return make_node(resolved::Case{.has_operand = operand != nullptr && !repeats_operand}, type,
+                     std::move(arguments));
   }
 
   ResolvedPtr operator()(const ast::Cast& node) {
     const ResolvedType target = resolve_type_or_domain(node.type, state_.context.catalog);
     ResolvedPtr value = resolve_cast(node, target);
+    if (keeps_domain_casts() && target.domain_id == kNoObject) return cast_to_base_type(value);
     if (target.domain_id == value->type.domain_id && value->type.element_domain_id == kNoObject)
       return value;
     if (target.domain_id != kNoObject) return make_domain_cast(value, target.domain_id, location_);
@@ -234,6 +265,10 @@ class NodeResolver {
     return make_resolved(std::move(node), std::move(type), std::move(arguments), location_);
   }
 
+  [[nodiscard]] bool keeps_domain_casts() const {
+    return state_.is_stored_query && !state_.is_released_text();
+  }
+
   // A set-returning function runs before its enclosing expression, so no branch could skip it.
   [[nodiscard]] Clause make_conditional_clause(std::string_view name) const {
     Clause clause = scope_.clause;
@@ -245,6 +280,13 @@ class NodeResolver {
   ResolvedPtr resolve_null_if(const ast::ConditionalFunction& node) {
     const ResolvedList arguments = resolve_expressions(scope_, node.arguments);
     ResolvedPtr value = arguments[0];
+    if (find_domain_operator(state_, {.name = "="}, arguments) &&
+        value->type.id != TypeId::kUnknown && is_repeatable(*value, state_.context.catalog)) {
+      const ResolvedPtr call = try_compare_by_domain_operator(state_, "=", arguments, location_);
+      return make_node(
+          resolved::Case{}, value->type,
+          {call, coerce_implicitly(state_, make_null_constant(), value->type.id), value});
+    }
     reject_domain_operator(state_, "=", arguments, location_);
     const ResolvedCall equality =
         select_operator(state_, "=", value->type.id, arguments[1]->type.id, location_);
@@ -300,6 +342,7 @@ class NodeResolver {
         element = coerce_implicitly(state_, element, element_type);
       }
       element = coerce_explicitly(state_, element, {element_type, target.type_modifier}, location_);
+      if (keeps_domain_casts()) element = cast_to_base_type(element);
     }
     const ValueType type = make_value_type(target, derive_collation(elements));
     return make_node(resolved::ArrayConstructor{}, type, std::move(elements));

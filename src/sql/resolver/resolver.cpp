@@ -13,10 +13,10 @@
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
+namespace {
 
-ResolvedStatement resolve_query(const ast::Query& query, std::vector<TypeId> parameter_types,
-                                const BindingContext& context) {
-  ResolverState state{.context = context, .parameter_types = std::move(parameter_types)};
+ResolvedStatement resolve_statement(ResolverState state, const ast::Query& query) {
+  const BindingContext& context = state.context;
   NameScope root_scope{.state = state};
   ResolvedQueryPtr result = resolve_nested_query(root_scope, query);
   if (VariableSource* variables = context.execution.variables)
@@ -28,6 +28,18 @@ ResolvedStatement resolve_query(const ast::Query& query, std::vector<TypeId> par
                                 unknown - state.parameter_types.begin() + 1));
   }
   return {std::move(result), std::move(state.parameter_types), state.has_compared_literals};
+}
+
+}  // namespace
+
+ResolvedStatement resolve_query(const ast::Query& query, std::vector<TypeId> parameter_types,
+                                const BindingContext& context) {
+  return resolve_statement({.context = context, .parameter_types = std::move(parameter_types)},
+                           query);
+}
+
+ResolvedQueryPtr resolve_stored_query(const ast::Query& query, const BindingContext& context) {
+  return resolve_statement({.context = context, .is_stored_query = true}, query).query;
 }
 
 ResolvedPtr resolve_standalone_expression(const ast::Expression& expression,

@@ -22,6 +22,10 @@ struct ResolvedStatement {
 ResolvedStatement resolve_query(const ast::Query& query, std::vector<TypeId> parameter_types,
                                 const BindingContext& context);
 
+// Like resolve_query(), but a cast from a domain to its base type is a node, so that the printed
+// text resolves to the same types.
+ResolvedQueryPtr resolve_stored_query(const ast::Query& query, const BindingContext& context);
+
 // Rejects subqueries, aggregates, window functions, set-returning functions and parameters.
 ResolvedPtr resolve_standalone_expression(const ast::Expression& expression,
                                           const ExpressionOptions& options,

@@ -24,6 +24,7 @@ struct ResolverState {
   // Set once an expression can yield records with different field types (record_types.h).
   std::optional<SqlError> record_key_error;
   bool has_compared_literals = false;  // See ResolvedStatement.
+  bool is_stored_query = false;        // See resolve_stored_query().
 
   [[nodiscard]] bool is_released_text() const { return context.released_text_rules != nullptr; }
   void check_interrupts() const { context.execution.access.check_interrupts(); }

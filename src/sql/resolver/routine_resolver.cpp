@@ -302,6 +302,15 @@ ResolvedPtr try_call_declared_operator(ResolverState& state, const ast::Operator
       operands, location);
 }
 
+ResolvedPtr try_compare_by_domain_operator(ResolverState& state, std::string_view name,
+                                           const ResolvedList& operands, ast::Location location) {
+  const RoutinePtr routine = find_domain_operator(state, {.name = std::string(name)}, operands);
+  if (!routine) return nullptr;
+  if (routine->result_type != TypeId::kBool || routine->returns_set)
+    reject_domain_operator(state, name, operands, location);
+  return try_call_declared_operator(state, {.name = std::string(name)}, operands, location);
+}
+
 ResolvedPtr try_resolve_routine_call(NameScope& scope, const ast::FunctionCall& node,
                                      ast::Location location) {
   ResolverState& state = scope.state;

@@ -23,6 +23,10 @@ RoutinePtr find_domain_operator(const ResolverState& state, const ast::RelationN
 // Throws 0A000 if find_domain_operator() has a result, for a construct that cannot call it.
 void reject_domain_operator(const ResolverState& state, std::string_view name,
                             const ResolvedList& operands, ast::Location location);
+// Returns the call of the result of find_domain_operator(), or null. Throws 0A000 if the operator
+// does not yield a boolean.
+ResolvedPtr try_compare_by_domain_operator(ResolverState& state, std::string_view name,
+                                           const ResolvedList& operands, ast::Location location);
 // Returns null if there is no such operator.
 ResolvedPtr try_call_declared_operator(ResolverState& state, const ast::OperatorCall& node,
                                        const ResolvedList& operands, ast::Location location);
