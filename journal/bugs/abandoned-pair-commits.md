@@ -23,4 +23,5 @@ Three other fixes were not built.
 **What remains.** A pair that gets no notice and no answer from the first pair keeps serving a gateway with an outdated directory. It cannot tell that from an outage of the first pair, during which it must serve, so only a lease would close this.
 The same holds if it was cut off during the 5 s without noticing, and that link returns later. Queries are not held, so such a gateway can read the pair's old rows until the pair has stored the map.
 
-**Tests.** `tests/distributed/test_abandoned_pair.py`, for a running, a paused and a killed pair.
+**Tests.** `tests/distributed/test_abandoned_pair.py`, for a running, a paused and a killed pair. `test_pair_that_cannot_reach_the_first_acknowledges_no_lost_insert` shows what remains, and is expected to fail.
+In that test the pair receives the same messages as when it is paused and the first pair then fails, where it must commit. So no rule without a lease passes both.

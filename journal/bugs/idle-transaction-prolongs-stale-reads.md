@@ -1,11 +1,14 @@
-# An idle transaction keeps an abandoned pair answering queries
+# An idle transaction kept an abandoned pair answering queries
 
 **Found by** an independent tester (a model), as a gap in [the fence](abandoned-pair-commits.md).
 
-**How it shows.** The gateway has no etcd, and a transaction that has written is idle on the pair during `holdfast_abandon_pair`. Until it ends, queries with a key of that pair return the abandoned rows and miss later commits. Writes wait, and fail with 40000.
+**How it showed.** The gateway had no etcd, and a transaction that had written was idle on the pair during `holdfast_abandon_pair`. Until it ended, queries with a key of that pair returned the abandoned rows and missed later commits.
 
-**Cause.** `adopt_abandonment` waits for the shard locks, and nothing ends their holders. Queries ignore `AbandonmentGate::is_abandoned`, which only the write thread may read.
+**Cause.** `adopt_abandonment` waited for the shard locks before it stored the new map, and nothing ends their holders.
 
-**Fix.** None yet, and none was tried. The pair could roll back the holders before it stores the map.
+**Fix.** The pair stores the map at once, and so redirects every later statement. Its gate instead stays closed until those holders have ended, also after a takeover, so none of them commits.
+Ending their sessions was rejected: the application would lose its connection in place of a 40000.
 
-**Test.** `test_idle_transaction_does_not_prolong_stale_reads`, an expected failure.
+**What remains.** Queries are not held between the abandonment and that commit, which needs a standby and an answer of the first pair.
+
+**Test.** `tests/distributed/test_abandoned_pair_reads.py`.

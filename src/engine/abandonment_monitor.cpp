@@ -1,5 +1,8 @@
 #include "engine/abandonment_monitor.h"
 
+#include <algorithm>
+
+#include "sql/distribution/map_changes.h"
 #include "sql/distribution/pair_changes.h"
 #include "sql/distribution/shard_map_store.h"
 #include "txn/distribution_counters.h"
@@ -79,12 +82,24 @@ std::optional<AbandonmentAnswer> AbandonmentMonitor::query_first_pair(Duration t
   return std::nullopt;
 }
 
+bool AbandonmentMonitor::has_abandoned_transactions() const {
+  Interrupts interrupts(transactions_.scheduler);
+  DataAccess access(transactions_, SessionId{}, interrupts);
+  return std::ranges::count(sql::read_map_history(access).absent_pairs,
+                            membership_.member.own_pair) > 0 &&
+         sql::has_shard_users(transactions_.locks.get_state());
+}
+
 bool AbandonmentMonitor::resolve_abandonment(Duration timeout) {
   EventLoop& loop = transactions_.scheduler.get_loop();
   for (bool is_pending = false;; transactions_.scheduler.sleep_for(kTickInterval)) {
     const std::int64_t notice_count = get_notice_count();
     const TimePoint query_time = loop.get_time();
     const std::optional<AbandonmentAnswer> answer = query_first_pair(timeout);
+    if (has_abandoned_transactions()) {
+      gate_ = {.open_end_time = TimePoint::min(), .is_abandoned = true};
+      continue;
+    }
     const TimePoint now = loop.get_time();
     is_pending = answer ? answer->is_pending || answer->map
                         : is_pending || notice_count != resolved_notice_count_;

@@ -12,6 +12,7 @@ namespace holdfast {
 // primary closes its gate and asks the first pair if it gets one, or may have missed them: at its
 // start, and after it could not reply for a shorter time than that delay. An abandoned pair then
 // stores the first pair's map, and so redirects the statements of a gateway with an outdated one.
+// Its gate stays closed until the transactions that have used the former map have ended.
 //
 // Without a notice, the gate opens again if the first pair does not answer in time, because a pair
 // must serve while the others are down.
@@ -31,6 +32,8 @@ class AbandonmentMonitor {
   void maintain_gate(StartKind start_kind);
   // Returns nothing if the first pair is silent for `timeout`.
   std::optional<AbandonmentAnswer> query_first_pair(Duration timeout);
+  // Returns whether the pair has stored its abandonment, and a transaction still uses its shards.
+  [[nodiscard]] bool has_abandoned_transactions() const;
   // Opens the gate once the pair has been removed, is not being abandoned, or has had neither a
   // notice nor an answer within `timeout`. Returns false in the last case.
   bool resolve_abandonment(Duration timeout);

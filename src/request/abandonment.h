@@ -33,7 +33,7 @@ struct AbandonmentAnswer {
   std::optional<ShardMap> map;  // Present once that has committed.
 };
 
-// From an abandoned pair to itself. Replaces its shard map, once no transaction uses a shard.
+// From an abandoned pair to itself. Replaces its shard map.
 struct AbandonmentAdoption {
   ShardMap map;
 };

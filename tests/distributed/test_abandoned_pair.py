@@ -100,6 +100,29 @@ def pause_processes(process_ids):
             os.kill(process_id, signal.SIGCONT)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the pair cannot tell this from an outage"
+)
+def test_pair_that_cannot_reach_the_first_acknowledges_no_lost_insert(create_database):
+    database = create_database(2, spares=0)
+    cluster, key = database.cluster, database.keys[1]
+    first_pids = [node.pid for node in cluster.fetch_pair(0).nodes]
+    nodes = cluster.fetch_pair(1).nodes
+    connection, administrator = database.open_connection(), database.open_connection()
+    sell_seat(administrator, database.keys[0], "Bob")
+    administrator.execute("SET holdfast.compare_catalogs = off")
+    connection.execute("BEGIN")
+    insert_seat(connection, key)
+    with ExitStack() as first_pause:
+        with pause_processes([node.pid for node in nodes]):
+            os.kill(cluster.fetch_status()["etcd"]["pid"], signal.SIGKILL)
+            administrator.execute(ABANDONMENT)
+            first_pause.enter_context(pause_processes(first_pids))
+        commit = start_call(connection.execute, "COMMIT")
+        wait([commit], timeout=20)
+    assert commit.exception(timeout=60) is not None
+
+
 @pytest.mark.parametrize("has_standby", [True, False])
 def test_late_decision_of_an_abandoned_coordinator_is_refused(create_database, has_standby):
     """Without its standby, the second pair is still prepared when the decision arrives."""

@@ -6,12 +6,16 @@ import signal
 import pytest
 from distributed_database import sell_seat
 from holdfast_tools.cluster import wait_until
+from postgres_tools import query_value
+from psycopg import errors
+from recovery_tools import run_command
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="the pair's new map waits for the open transaction")
-def test_idle_transaction_does_not_prolong_stale_reads(create_database):
-    database = create_database(2, spares=0)
+@pytest.mark.parametrize("next_step", ["commit", "write", "takeover"])
+def test_idle_transaction_does_not_prolong_stale_reads(create_database, next_step):
+    database = create_database(2, spares=int(next_step == "takeover"))
     administrator, buyer, reader = (database.open_connection() for _ in range(3))
+    primary = database.cluster.find_node("primary", 1)
 
     def count_seats():
         query = "SELECT count(*) FROM seats WHERE service_id = %s"
@@ -26,6 +30,29 @@ def test_idle_transaction_does_not_prolong_stale_reads(create_database):
         os.kill(database.cluster.fetch_status()["etcd"]["pid"], signal.SIGKILL)
         administrator.execute("SELECT holdfast_abandon_pair(2)")
         try:
-            wait_until(lambda: count_seats() == 0, timeout_s=10)
+            wait_until(lambda: count_seats() == 0, timeout_s=30)
+            if next_step == "takeover":
+                primary.send_signal(signal.SIGKILL)
+            with pytest.raises(errors.TransactionRollback, match="abandoned"):
+                if next_step == "write":
+                    buyer.execute("INSERT INTO seats VALUES (%s, 99)", [database.keys[1]])
+                buyer.execute("COMMIT")
+            assert count_seats() == 0
         finally:
             buyer.close()
+
+
+def test_open_transaction_commits_no_later_write_on_the_first_pair(create_database):
+    database = create_database(3, spares=0)
+    administrator, buyer = database.open_connection(), database.open_connection()
+    administrator.execute("SET holdfast.compare_catalogs = off")
+    buyer.execute("BEGIN")
+    sell_seat(buyer, database.keys[1], "Ada")
+    administrator.execute("SELECT holdfast_abandon_pair(2)")
+    wait_until(lambda: database.query_pair(1, f"SELECT holdfast_key_pair({database.keys[1]})") == 1)
+    password_option = f"--password-file={database.cluster.directory / 'secrets/password'}"
+    run_command(database.cluster, "database", "drain-pair", "rail", "--pair=pair2", password_option)
+    with pytest.raises(errors.OperationalError):
+        buyer.execute("INSERT INTO seats SELECT generate_series(1, 60), 99")
+        buyer.execute("COMMIT")
+    assert query_value(administrator, "SELECT count(*) FROM seats WHERE seat = 99") == 0

@@ -244,12 +244,20 @@ std::vector<PairIndex> list_pending_abandonments(const LockState& locks) {
 }
 
 void adopt_abandonment(const ShardMap& map, DataAccess& access) {
-  for (const std::string_view key : {kShardMapLockKey, kPairListLockKey})
-    access.get_locks().lock_key(kShardLockSpace, key, LockMode::kAccessExclusive);
-  access.get_locks().lock_range(kShardLockSpace, make_prefix_range(kShardLockKeyPrefix),
-                                LockMode::kAccessExclusive);
+  access.get_locks().lock_key(kShardLockSpace, kShardMapLockKey, LockMode::kAccessExclusive);
   record_own_abandonment(access);
   store_shard_map(access, map);
+}
+
+bool has_shard_users(const LockState& locks) {
+  const auto is_locked = [&](const LockTarget& target) {
+    const LockRequest request{kShardLockSpace, LockMode::kAccessExclusive, LockScope::kTransaction,
+                              target};
+    return locks.find_conflicting_holders(SessionId{}, request, [](SessionId) { return true; });
+  };
+  return is_locked(LockTarget::make_key(kPairListLockKey)) ||
+         is_locked(LockTarget::make_key(kAnyShardLockKey)) ||
+         is_locked(LockTarget::make_range(make_prefix_range(kShardLockKeyPrefix)));
 }
 
 void run_operation(const PairListLock& /*lock*/, ExecutionContext& context) {

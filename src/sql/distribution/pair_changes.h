@@ -27,8 +27,11 @@ void abandon_pair(PairIndex pair, ExecutionContext& context);
 void wait_for_decisions(PairIndex coordinator, ExecutionContext& context);
 // Returns the pairs that open transactions of the first pair are abandoning. Never suspends.
 std::vector<PairIndex> list_pending_abandonments(const LockState& locks);
-// For an abandoned pair. Stores `map`, which no longer has it, once no transaction uses a shard.
+// For an abandoned pair. Stores `map`, which no longer has it. Transactions that use its shards
+// stay open, so the gate must be closed until has_shard_users() is false.
 void adopt_abandonment(const ShardMap& map, DataAccess& access);
+// Returns whether a transaction has locked a shard or the list of pairs. Never suspends.
+[[nodiscard]] bool has_shard_users(const LockState& locks);
 
 void run_operation(const PairListLock& lock, ExecutionContext& context);
 void run_operation(const CopiedEntries& copied, ExecutionContext& context);
