@@ -15,6 +15,13 @@ namespace holdfast::sql {
 namespace {
 
 constexpr int kMaxOffsetHours = 15;
+constexpr std::int64_t kJulianDayOfYear2000 = 2451545;
+
+// The default abbreviations with a fixed offset that PostgreSQL marks as daylight saving time.
+constexpr std::string_view kDaylightSavingAbbreviations =
+    " acdt acsst adt aedt aesst akdt almst awsst azost bdst brst bst cadt cdt cest cetdst chadt"
+    " clst edt eest eetdst egst fjst fnst idt kdt kgst mdt mest mesz metdst msd must ndt nzdt pdt"
+    " pkst pmdt pyst sadt ulast uyst uzst wadt wdt wetdst wgst yekst ";
 
 // Returns the index of the name that equals `word` or starts with the three letters of `word`.
 std::optional<int> find_name_index(std::span<const std::string_view> names, std::string_view word) {
@@ -45,11 +52,16 @@ class DateTimeParser {
     if (const auto timestamp = parse_special_value()) {
       return convert_datetime(*timestamp, TypeId::kTimestampTz, type_, zone_);
     }
+    // The fields after a numbered day must be valid after any other date.
+    const std::string fields = parse_numbered_day() ? fmt::format("2000-01-01{}", input_) : "";
+    if (!fields.empty()) skip_field_separators(input_);
     while (!input_.empty()) {
       parse_token();
       skip_field_separators(input_);
     }
-    require_syntax(rules_ != InputRules::kCurrent || has_valid_datetime_fields(type_, text_));
+    require_syntax(
+        rules_ != InputRules::kCurrent ||
+        has_valid_datetime_fields(type_, fields.empty() ? text_ : std::string_view(fields)));
     if (type_ == TypeId::kTime) {
       if (!time_) throw_invalid_input(type_, text_);
       // Its date must be one field.
@@ -65,8 +77,9 @@ class DateTimeParser {
       return *time_;
     }
     if (type_ == TypeId::kDate) return check_date_range(convert_civil_day_to_date(get_day()));
-    const std::int64_t local = join_timestamp({get_day(), time_.value_or(0)});
+    std::int64_t local = join_timestamp({get_day(), time_.value_or(0)});
     if (type_ == TypeId::kTimestamp) return check_timestamp_range(local);
+    if (is_daylight_saving_) local = subtract_checked(local, kMicrosecondsPerHour, type_);
     // The written second decides the offset, also if its fraction rounds up to the next one.
     const std::int64_t carry =
         rules_ >= InputRules::kThirdRelease && fraction_ == kMicrosecondsPerSecond ? 1 : 0;
@@ -129,8 +142,58 @@ class DateTimeParser {
     return kUnixEpochTimestamp;
   }
 
+  // Reads a Julian day or a day of the year, if the input starts with one.
+  bool parse_numbered_day() {
+    return rules_ == InputRules::kCurrent && type_ != TypeId::kTime &&
+           (parse_julian_day() || parse_day_of_year());
+  }
+
+  // Such as J2458851, or J2458851.5 for noon.
+  bool parse_julian_day() {
+    std::string_view rest = input_;
+    const std::string_view word = ascii::consume_while(rest, ascii::is_letter);
+    if (!ascii::equals_ignoring_case(word, "j") && !ascii::equals_ignoring_case(word, "jd") &&
+        !ascii::equals_ignoring_case(word, "julian"))
+      return false;
+    ascii::skip_spaces(rest);
+    julian_day_ = convert_date_to_civil_day(convert_digits(ascii::consume_digits(rest)) -
+                                            kJulianDayOfYear2000);
+    if (ascii::consume_character(rest, '.')) {
+      const std::string_view digits = ascii::consume_digits(rest);
+      require_syntax(!digits.empty());
+      const double fraction = ascii::parse_number<double>("0." + std::string(digits)).value_or(0);
+      time_ = static_cast<std::int64_t>(fraction * kMicrosecondsPerDay);
+      hour_ = *time_ / kMicrosecondsPerHour;
+    }
+    input_ = rest;
+    if (input_.starts_with('-')) {
+      time_ = time_.value_or(0);  // PostgreSQL accepts no time after this offset.
+      parse_offset();
+    }
+    require_syntax(!input_.starts_with('/') && !input_.starts_with('.') &&
+                   !input_.starts_with(':'));
+    return true;
+  }
+
+  // Such as 2020-002.
+  bool parse_day_of_year() {
+    constexpr std::int64_t kMaxDaysPerYear = 366;
+    std::string_view rest = input_;
+    const std::string_view year = ascii::consume_digits(rest);
+    if (year.size() < 3 || year.size() > 5 || rest.find_first_of("-./ ") != 0) return false;
+    rest.remove_prefix(1);
+    const std::string_view day = ascii::consume_digits(rest);
+    if (day.size() != 3 || rest.find_first_of("-./:") == 0) return false;
+    require_syntax(convert_digits(day) >= 1 && convert_digits(day) <= kMaxDaysPerYear);
+    days_after_date_ = convert_digits(day) - 1;
+    date_numbers_ = {year, "1", "1"};
+    is_year_first_ = true;
+    input_ = rest;
+    return true;
+  }
+
   [[nodiscard]] bool is_date_complete() const {
-    return relative_day_ || date_numbers_.size() + (month_ ? 1 : 0) >= 3;
+    return relative_day_ || julian_day_ || date_numbers_.size() + (month_ ? 1 : 0) >= 3;
   }
 
   void parse_token() {
@@ -271,6 +334,13 @@ class DateTimeParser {
     if (word == "at" || word == "ad" || find_name_index(kWeekdayNames, word)) return;
     if (word == "bc") {
       is_before_common_era_ = true;
+    } else if (word == "allballs" && rules_ == InputRules::kCurrent) {
+      require_syntax(!time_ && !std::exchange(has_zone_, true) && input_.find_first_of("-.") != 0);
+      require_syntax(type_ == TypeId::kTime || is_date_complete());
+      time_ = offset_seconds_ = 0;
+    } else if (word == "dst" && rules_ == InputRules::kCurrent &&
+               input_.find_first_of("+-.0123456789") != 0) {
+      require_syntax(has_standard_offset() && !std::exchange(is_daylight_saving_, true));
     } else if (word == "am" || word == "pm") {
       if (rules_ < InputRules::kThirdRelease || !input_.starts_with('-'))
         return apply_meridiem(word == "pm");
@@ -287,7 +357,7 @@ class DateTimeParser {
       is_month_name_first_ = date_numbers_.empty();
       skip_date_separator();
     } else if (word == "today" || word == "tomorrow" || word == "yesterday") {
-      require_syntax(!relative_day_ && !month_ && date_numbers_.empty() &&
+      require_syntax(!relative_day_ && !julian_day_ && !month_ && date_numbers_.empty() &&
                      !input_.starts_with('-'));
       const int day_offset =
           static_cast<int>(word == "tomorrow") - static_cast<int>(word == "yesterday");
@@ -297,6 +367,15 @@ class DateTimeParser {
       input_ = start;
       parse_zone_name();
     }
+  }
+
+  // Returns whether the zone that has been read is a fixed offset to which DST may add an hour.
+  [[nodiscard]] bool has_standard_offset() const {
+    if (zone_name_.empty()) return has_zone_;
+    const std::string key = fmt::format(" {} ", ascii::convert_to_lower(zone_name_));
+    return is_default_abbreviation(zone_name_) && !has_changing_offset(zone_name_) &&
+           !has_several_offsets(zone_name_, zone_) &&
+           kDaylightSavingAbbreviations.find(key) == std::string_view::npos;
   }
 
   // Rounding or a leap second may have carried `time_` into the next hour, so `hour_` decides.
@@ -341,6 +420,7 @@ class DateTimeParser {
 
   absl::CivilDay get_day() {
     require_syntax(is_date_complete());
+    if (julian_day_) return *julian_day_;
     if (relative_day_) {
       return is_before_common_era_ && rules_ == InputRules::kCurrent
                  ? make_civil_day(1 - relative_day_->year(), relative_day_->month(),
@@ -363,7 +443,7 @@ class DateTimeParser {
                                          is_day_first_ ? "MDY" : "DMY"));
       }
     }
-    return make_civil_day(is_before_common_era_ ? 1 - year : year, month, day);
+    return make_civil_day(is_before_common_era_ ? 1 - year : year, month, day) + days_after_date_;
   }
 
   TypeId type_;
@@ -379,6 +459,8 @@ class DateTimeParser {
   std::optional<char> date_separator_;  // The last one. A space also stands for none.
   std::optional<int> month_;            // From a month name.
   std::optional<absl::CivilDay> relative_day_;
+  std::optional<absl::CivilDay> julian_day_;
+  std::int64_t days_after_date_ = 0;  // For a day of the year, whose `date_numbers_` are January 1.
   std::optional<std::int64_t> time_;
   std::int64_t hour_ = 0;      // As written.
   std::int64_t fraction_ = 0;  // The microseconds that the fraction of the second adds to `time_`.
@@ -389,6 +471,7 @@ class DateTimeParser {
   bool is_before_common_era_ = false;
   bool has_zone_ = false;
   bool has_meridiem_ = false;
+  bool is_daylight_saving_ = false;  // By the word DST.
   // A hyphen directly after the date would be one more separator, instead of the sign of an offset.
   bool is_hyphen_in_date_ = false;
 };
