@@ -50,6 +50,7 @@ The same review read each test that a fix had changed or replaced, up to 9660f0c
 `changed_index_functions.18.sql` again: an index predicate whose function is replaced twice. One check allows more than before. The simulator's
 operator now confirms a recovery if a node reports that no other voter ran, because the members then wait instead of trusting old disks. It believed
 that report, so a needless wait of this kind passed the random scenarios. It now also needs the verdict of [`WitnessTracker`](bugs/simulator-confirms-needless-wait.md).
+That oracle now [allows the wait at once](bugs/oracle-delays-removed-witness.md) after the removal of the last running third voter.
 
 ## Mutations without a recorded check
 
