@@ -4,8 +4,21 @@
 
 #include "failover/recovery.h"
 #include "storage/storage_error.h"
+#include "txn/version_store.h"
 
 namespace holdfast {
+namespace {
+
+// Returns the damage that a reader has found in the WAL that a replication slot needs, or null.
+const WriteAheadLog::Damage* find_slot_damage(const LocalData& data) {
+  const auto& damage = data.get_log().get_wal().get_damage();
+  if (!damage || data.get_state() == nullptr) return nullptr;
+  const std::optional<Lsn> slot_lsn =
+      data.get_state()->get_versions().get_slot_table().find_retained_lsn();
+  return slot_lsn && *slot_lsn <= damage->lsn ? &*damage : nullptr;
+}
+
+}  // namespace
 
 std::optional<std::string> DataSupervisor::handle_failure(const std::exception_ptr& failure) {
   std::string message;
@@ -33,17 +46,38 @@ std::optional<std::string> DataSupervisor::handle_failure(const std::exception_p
 std::exception_ptr DataSupervisor::check_verification(
     const std::function<PeerStatus()>& make_status, bool is_in_sync) {
   const LocalData* data = resources_.get_data();
-  if (data == nullptr || !data->get_verifier().get_failure()) return nullptr;
+  if (data == nullptr) return nullptr;
+  std::exception_ptr failure = data->get_verifier().get_failure();
+  if (!failure) failure = check_slot_log();
+  if (!failure) return nullptr;
   const PeerStatus self = make_status();
   if (self.log.condition != DataCondition::kIntact) return nullptr;
   const bool is_member = self.configuration.has_member(self.member.node_name);
   if (is_member && !is_in_sync && !should_repair_only_member(self, peers_.get_live_statuses())) {
-    data->get_verifier().start_repair();
+    if (data->get_verifier().get_failure()) data->get_verifier().start_repair();
     return nullptr;
   }
   // The pair would stand still until the record can be changed.
   if (is_member && register_.get_quorum_state() != QuorumState::kReachable) return nullptr;
-  return data->get_verifier().get_failure();
+  return failure;
+}
+
+// Only a data copy replaces damaged WAL. The node's data is otherwise intact, so the pair must not
+// lose both members to that. Hence the standby waits until it has another role.
+std::exception_ptr DataSupervisor::check_slot_log() const {
+  const LocalData& data = *resources_.get_data();
+  const WriteAheadLog::Damage* damage = find_slot_damage(data);
+  if (damage == nullptr) return nullptr;
+  data.get_log().withdraw_entry_after(damage->lsn);
+  const Configuration& record = register_.get_record();
+  const bool is_spare_replaceable = !record.has_member(context_.self.node_name) && record.standby &&
+                                    peers_.has_reachable_primary();
+  if (record.primary != context_.self && !is_spare_replaceable) return nullptr;
+  const auto has_entry = [&](const PeerStatus& peer) {
+    return peer.log.condition == DataCondition::kIntact && peer.log.data_id == record.data_id &&
+           peer.log.base_lsn <= damage->lsn && damage->lsn < peer.log.end_position.lsn;
+  };
+  return std::ranges::any_of(peers_.get_live_statuses(), has_entry) ? damage->error : nullptr;
 }
 
 std::vector<PeerLogStatus> DataSupervisor::list_peer_logs() const {

@@ -33,14 +33,17 @@ class DataSupervisor {
   // Returns the message of `failure`, that of a task, unless a copy from a peer can repair it.
   std::optional<std::string> handle_failure(const std::exception_ptr& failure);
 
-  // Returns the damage that background verification has found, once a peer can replace or repair
-  // this node. No statement has needed those pages, so the node continues until then.
+  // Returns the damage that background verification or a reader of a slot's WAL has found, once a
+  // peer can replace or repair this node. No statement has needed those pages, so the node
+  // continues until then.
   std::exception_ptr check_verification(const std::function<PeerStatus()>& make_status,
                                         bool is_in_sync);
 
   void handle_tick();
 
  private:
+  // Returns the damage in the WAL of a replication slot, if this node should copy the data for it.
+  [[nodiscard]] std::exception_ptr check_slot_log() const;
   [[nodiscard]] std::vector<PeerLogStatus> list_peer_logs() const;
   void reload_data_if_needed();
   [[nodiscard]] bool can_replace_oversized_data() const;

@@ -216,11 +216,6 @@ void LocalData::advance_stable_lsn(Lsn lsn) {
 }
 
 void LocalData::handle_tick() {
-  // Only a data copy brings back the WAL that a replication slot needs.
-  if (const auto& damage = log_->get_wal().get_damage(); damage && state_) {
-    const std::optional<Lsn> slot_lsn = state_->get_versions().get_slot_table().find_retained_lsn();
-    if (slot_lsn && *slot_lsn <= damage->lsn) verifier_->record_failure(damage->error);
-  }
   log_->set_checkpoint_lsn(checkpoints_->get_committed_lsn());
   log_->expire_retentions();
   if (slot_log_backfill_) slot_log_backfill_->handle_tick();

@@ -223,6 +223,11 @@ bool LocalLog::prepend_entries(Lsn lsn,
 
 void LocalLog::withdraw_old_entries() { description_.base_lsn = description_.checkpoint_lsn; }
 
+void LocalLog::withdraw_entry_after(Lsn lsn) {
+  description_.base_lsn =
+      std::max(description_.base_lsn, std::min(get_successor(lsn), description_.checkpoint_lsn));
+}
+
 bool LocalLog::is_congested() const { return wal_->get_unwritten_size() > kMaxUnwrittenSize; }
 
 }  // namespace holdfast

@@ -53,6 +53,8 @@ class LocalLog {
   bool prepend_entries(Lsn lsn, const std::function<std::optional<WalEntry>()>& read_entry);
   // Stops offering the WAL up to the checkpoint to followers, because part of it is unreadable.
   void withdraw_old_entries();
+  // Likewise for the entries up to the first one after `lsn`, as far as the checkpoint covers them.
+  void withdraw_entry_after(Lsn lsn);
   void set_checkpoint_lsn(Lsn lsn) { description_.checkpoint_lsn = lsn; }
 
   [[nodiscard]] const LogDescription& get_description() const { return description_; }

@@ -91,6 +91,27 @@ def test_transaction_is_sent_without_temporary_space(create_cluster):
         assert [stream.read_new_rows() == rows for rows in reversed(expected_rows)] == [True] * 2
 
 
+def damage_wal(node, text):
+    for path in Path(node.data_directory).glob("wal-*[0-9]"):
+        if offsets := [match.start() for match in re.finditer(text, path.read_bytes())]:
+            invert_bytes(path, offsets)
+
+
+def fetch_stream_error(cluster):
+    """Return the SQLSTATE with which a stream of the slot fails."""
+
+    def read_rows():
+        with ChangeStream(cluster.uri) as stream:
+            while True:
+                stream.read_new_rows()
+
+    return get_sqlstate(read_rows)
+
+
+def has_replaced_data(cluster, node):
+    return "gave up the role to replace its data" in cluster.get_log_path(node).read_text()
+
+
 def test_damaged_wal_of_the_primary_is_replaced(cluster):
     cluster.restart_with_node_options(checkpoint_interval="500ms")
     connection = cluster.open_connection()
@@ -100,11 +121,7 @@ def test_damaged_wal_of_the_primary_is_replaced(cluster):
     load_archive(connection, 40)
     wait_until_settled(cluster)
     primary = cluster.find_node("primary")
-    for path in Path(primary.data_directory).glob("wal-*[0-9]"):
-        if offsets := [
-            match.start() for match in re.finditer(b"damaged on disk", path.read_bytes())
-        ]:
-            invert_bytes(path, offsets)
+    damage_wal(primary, b"damaged on disk")
 
     def read_first_rows():
         with suppress(psycopg2.Error), ChangeStream(cluster.uri) as stream:
@@ -112,6 +129,29 @@ def test_damaged_wal_of_the_primary_is_replaced(cluster):
 
     assert wait_until(read_first_rows) == [("1", "damaged on disk")]
     wait_until(lambda: "installed the data copy" in cluster.get_log_path(primary).read_text())
+
+
+def test_primary_keeps_its_role_if_no_other_node_has_its_damaged_wal(create_cluster):
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(checkpoint_interval="500ms")
+    connection = cluster.open_connection()
+    create_slot(connection)
+    connection.execute("INSERT INTO sales VALUES (1, 'damaged ' || 'on disk')")
+    load_archive(connection, 40)
+    primary, standby = cluster.find_node("primary"), cluster.find_node("standby")
+    end_lsn = primary.fetch_status()["stream"]["published_lsn"]
+    for node in (primary, standby):
+        wait_until(lambda: node.fetch_status()["stream"]["checkpoint_lsn"] >= end_lsn)
+        damage_wal(node, b"damaged on disk")
+
+    assert fetch_stream_error(cluster) == "XX001"
+    wait_until(lambda: has_replaced_data(cluster, primary))
+    wait_until_settled(cluster)
+    for sale_id in (2, 3, 4):
+        assert fetch_stream_error(cluster) == "XX001"
+        connection.execute("INSERT INTO sales VALUES (%s)", [sale_id])
+    wait_until_settled(cluster)
+    assert not has_replaced_data(cluster, standby)
 
 
 def start_spare_without_slot_wal(cluster, has_copied):
@@ -206,3 +246,16 @@ def test_slot_is_lost_only_with_the_last_copy_of_its_wal(create_cluster, monkeyp
         limit_disk_capacity(node, 128 * MEBIBYTE)
     wait_until(lambda: query_value(connection, is_lost))
     assert get_sqlstate(ChangeStream, cluster.uri) == "55000"
+
+
+def test_standby_keeps_its_role_if_a_stream_reads_its_damaged_wal(create_cluster, monkeypatch):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(buffer_pool="16MB")
+    connection = promote_node_without_slot_wal(cluster, has_copied=True)
+    standby = cluster.find_node("standby")
+    for node in (standby, cluster.find_node("spare")):
+        damage_wal(node, b"x" * 1000)
+
+    wait_until(lambda: fetch_stream_error(cluster) == "55000")
+    connection.execute("INSERT INTO sales VALUES (100)")
+    assert not has_replaced_data(cluster, standby)
