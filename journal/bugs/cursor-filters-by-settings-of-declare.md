@@ -15,7 +15,7 @@ Any other cursor of all pairs starts again at its first `FETCH` if a custom sett
 
 **Cost.** Such a paged scan asks the pairs one after another, and takes its read locks at `FETCH`. A cursor that starts again gathers its rows twice.
 
-**Still open.** A cursor that is no paged scan keeps its rows if it locks them or is `WITH HOLD`, if its transaction has written, or if a built-in setting has changed.
+**Still open.** A cursor that is no paged scan cannot start again if it locks rows or is `WITH HOLD`, if its transaction has written, or if a built-in setting has changed. It then [fails with 0A000](fragments-read-settings-indirectly.md).
 A setting that changes between two fetches affects only later pages.
 
-**Tests.** Those with `cursor` in `test_fragments.py`. One is an expected failure.
+**Tests.** Those with `cursor` in `test_fragments.py`. Two are expected failures.

@@ -9,5 +9,5 @@
 
 **Rejected.** Counting every stable routine as a change would keep each policy that calls one out of the fragments. Refusing every change would break routines that cache a value in a setting.
 
-**Still open.** A fragment uses the old value if it reads the setting through a routine, a computed name or a built-in function, such as a cast that depends on the time zone. The first is an expected failure of the first test.
+**Still open.** Reads through a routine, a computed name or a built-in function have [a later fix](fragments-read-settings-indirectly.md).
 A statement that joins the claimed rows to their own table by its primary key, or that cannot be traced, still locks up to the inner `LIMIT`.

@@ -250,10 +250,57 @@ def test_sorted_cursor_sees_no_write_after_a_changed_setting(connection):
     assert connection.execute("FETCH ALL FROM numbers").rowcount == SEAT_COUNT
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the fragments run when the cursor is declared")
+@pytest.mark.xfail(raises=errors.FeatureNotSupported, reason="the fragments run at the DECLARE")
 def test_sorted_cursor_of_a_writer_filters_by_the_setting_of_its_first_fetch(connection):
     declare_cursor(connection, f"{SEAT_QUERY} ORDER BY service_id")
     connection.execute("INSERT INTO stations VALUES ('Bern')")
+    assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
+
+
+@pytest.mark.parametrize(
+    "declaration, statement",
+    [
+        (f"FOR {SEAT_QUERY} ORDER BY service_id", "INSERT INTO stations VALUES ('Bern')"),
+        (f"FOR {SEAT_QUERY} ORDER BY service_id", "SET timezone = 'Asia/Tokyo'"),
+        (f"FOR {SEAT_QUERY} FOR UPDATE", "SELECT"),
+        (f"WITH HOLD FOR {SEAT_QUERY}", "SELECT"),
+        ("WITH HOLD FOR SELECT seat FROM seats WHERE seat = get_chosen_seat()", "SELECT"),
+    ],
+    ids=["write", "builtin_setting", "lock", "hold", "routine"],
+)
+@pytest.mark.parametrize("name", ["app.seat", "app.unread"])
+def test_cursor_never_filters_by_an_outdated_setting(connection, declaration, statement, name):
+    create_stable_functions(connection)
+    connection.execute(f"BEGIN; DECLARE numbers CURSOR {declaration}; SET {name} = 2; {statement}")
+    if name == "app.seat":
+        with pytest.raises(errors.FeatureNotSupported, match="changing a setting"):
+            connection.execute("FETCH 7 FROM numbers")
+    else:
+        assert query_column(connection, "FETCH 7 FROM numbers") == [1] * 7
+        connection.execute("SET app.seat = 3")
+        assert query_column(connection, "FETCH ALL FROM numbers") == [1] * 53
+
+
+@pytest.mark.parametrize("first_count", [0, 7])
+def test_held_cursor_keeps_the_rows_of_a_local_setting(connection, first_count):
+    connection.execute(
+        f"BEGIN; SET LOCAL app.seat = 1; DECLARE numbers CURSOR WITH HOLD FOR {SEAT_QUERY}"
+    )
+    if first_count > 0:
+        connection.execute(f"FETCH {first_count} FROM numbers")
+    connection.execute("COMMIT")
+    connection.execute("SET app.seat = 2")
+    assert query_column(connection, "FETCH ALL FROM numbers") == [1] * (60 - first_count)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only reads by current_setting are recorded")
+def test_sorted_cursor_filters_by_the_time_zone_of_its_first_fetch(connection):
+    time = "timestamptz '2020-01-01 20:00+00' + seat * interval '1 s'"
+    connection.execute(
+        f"""SET timezone = 'UTC'; BEGIN; DECLARE numbers CURSOR FOR
+            SELECT seat FROM seats WHERE seat = extract(day FROM {time}) ORDER BY service_id;
+        SET timezone = 'Asia/Tokyo'"""
+    )
     assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
 
 
@@ -270,13 +317,7 @@ def create_stable_functions(connection):
 
 @pytest.mark.parametrize(
     "condition",
-    [
-        SEAT_CONDITION,
-        pytest.param(
-            "seat = get_chosen_seat()",
-            marks=pytest.mark.xfail(raises=AssertionError, reason="a routine's reads are unknown"),
-        ),
-    ],
+    [SEAT_CONDITION, "seat = get_chosen_seat()"],
     ids=["direct", "routine"],
 )
 def test_condition_reads_the_setting_of_a_stable_routine(connection, condition):
@@ -285,9 +326,45 @@ def test_condition_reads_the_setting_of_a_stable_routine(connection, condition):
     assert connection.execute(query).fetchone() == ("2", 2)
 
 
-def test_indirect_change_by_a_stable_routine_is_refused(connection):
+def test_condition_reads_the_time_zone_of_a_stable_routine(connection):
+    connection.execute(
+        """SET timezone = 'UTC'; CREATE FUNCTION choose_zone() RETURNS text STABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN set_config('timezone', 'Asia/Tokyo', true); END $$"""
+    )
+    query = """SELECT choose_zone(), (SELECT max(extract(day FROM
+        timestamptz '2020-01-01 20:00+00' + seat * interval '1 s')) FROM seats)"""
+    assert connection.execute(query).fetchall() == [("Asia/Tokyo", 2)]
+
+
+@pytest.mark.parametrize("is_cursor", [False, True], ids=["query", "cursor"])
+@pytest.mark.parametrize("pair_number", [1, 2])
+def test_each_pair_filters_by_a_routine_that_caches_in_a_setting(
+    connection, pair_number, is_cursor
+):
+    connection.execute(
+        """CREATE FUNCTION get_cached(int) RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
+            RETURN coalesce(nullif(current_setting('app.cache', true), ''),
+                            set_config('app.cache', '2', true)); END $$"""
+    )
+    is_on_pair = f"holdfast_key_pair(service_id) = {pair_number}"
+    row_count = query_value(connection, f"SELECT count(*) FROM seats WHERE {is_on_pair}") // 5
+    query = f"""SELECT get_cached(seat) FROM seats
+        WHERE CASE WHEN {is_on_pair} THEN seat = get_cached(seat) END"""
+    plan = "\n".join(query_column(connection, f"EXPLAIN {query}"))
+    assert "Filter" in plan.partition("on every pair:")[2]
+    if is_cursor:
+        connection.execute(f"BEGIN; DECLARE numbers CURSOR WITH HOLD FOR {query}")
+    assert query_column(connection, "FETCH ALL numbers" if is_cursor else query) == [2] * row_count
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [SEAT_CONDITION, "seat = get_chosen_seat()", "seat = current_setting(concat('app.seat'))::int"],
+    ids=["direct", "routine", "computed_name"],
+)
+def test_indirect_change_by_a_stable_routine_is_refused(connection, condition):
     create_stable_functions(connection)
-    query = f"SELECT delegate_choice(), (SELECT max(seat) FROM seats WHERE {SEAT_CONDITION})"
+    query = f"SELECT delegate_choice(), (SELECT max(seat) FROM seats WHERE {condition})"
     with pytest.raises(errors.FeatureNotSupported, match="changing a setting"):
         connection.execute(query)
     connection.execute("SET app.seat = 2")

@@ -310,8 +310,12 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
       context.distribution->page_size = repetition.page_size;
       const ScopedAssignment opening(context.distribution->is_opening_query,
                                      repetition.is_opening_query);
+      SettingNames read_names;
+      const ScopedAssignment recording(context.distribution->read_setting_names, &read_names);
       result.fragment_rows =
           run_fragments(statement, repetition.parameter_types, parameters, context);
+      if (!read_names.empty())
+        result.returned_operations.emplace_back(read_setting_values(read_names, context));
       result.paused_scan = std::exchange(context.distribution->paused_scan, {});
       return;
     }

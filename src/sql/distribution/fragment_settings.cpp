@@ -20,6 +20,7 @@ struct SettingReads {
   bool may_read_any = false;   // By current_setting or a routine.
   SettingNames names;          // Of other built-in functions.
   SettingNames literal_names;  // The constant arguments of current_setting, in lower case.
+  std::set<std::int64_t> callees;
 };
 
 void add_function_reads(const Function& function, SettingReads& reads) {
@@ -45,7 +46,12 @@ void add_expression_reads(const Expression& expression, SettingReads& reads) {
   check_stack_depth();
   if (expression.function != nullptr && expression.function->volatility == Volatility::kStable) {
     add_function_reads(*expression.function, reads);
-    if (expression.function->name == "current_setting") {
+    if (is_routine_caller(*expression.function) && !expression.arguments.empty()) {
+      const Expression& callee = *expression.arguments[0];
+      if (callee.kind == ExpressionKind::kConstant &&
+          callee.constant.get_kind() == Value::Kind::kInteger)
+        reads.callees.insert(callee.constant.get_integer());
+    } else if (expression.function->name == "current_setting") {
       const Expression& name = *expression.arguments[0];
       if (name.kind == ExpressionKind::kConstant && !name.constant.is_null())
         reads.literal_names.insert(absl::AsciiStrToLower(std::string(name.constant.get_string())));
@@ -58,6 +64,23 @@ SettingReads find_setting_reads(BoundQuery& query) {
   SettingReads reads;
   visit_expressions(query, [&](ExpressionPtr& value) { add_expression_reads(*value, reads); });
   return reads;
+}
+
+// Returns the first string literal after each set_config in `body`.
+SettingNames list_set_names(std::string_view body) {
+  SettingNames names;
+  for (std::size_t offset = 0; (offset = body.find("set_config", offset)) != body.npos;) {
+    const std::size_t start = body.find('\'', offset);
+    offset = start == body.npos ? start : body.find('\'', start + 1);
+    if (offset != body.npos) names.emplace(body.substr(start + 1, offset - start - 1));
+  }
+  return names;
+}
+
+[[noreturn]] void throw_changed_setting(const std::string& name) {
+  throw_not_distributable(
+      "changing a setting that the other pairs have used for the statement",
+      "Change \"" + name + "\" before the statement starts or its cursor is declared.");
 }
 
 bool has_before_insert_trigger(const WritePlan& plan) {
@@ -90,10 +113,10 @@ SettingChanges::SettingChanges(BoundStatement& statement, const CatalogReadSet& 
     if (get_key_kind(key) != CatalogKeyKind::kRoutine || !value) continue;
     auto routine = decode_catalog_entry<RoutineDefinition>(*value);
     if (routine.volatility != Volatility::kStable) continue;
-    has_stable_routine_ = true;
     absl::AsciiStrToLower(&routine.body);
-    if (routine.body.find("set_config") != std::string::npos)
-      stable_setter_bodies_.push_back(std::move(routine.body));
+    SettingNames set_names = list_set_names(routine.body);
+    stable_routines_.push_back({encode_callee(routine.id, Collation::kDefault).get_integer(),
+                                std::move(routine.body), std::move(set_names)});
   }
 }
 
@@ -114,25 +137,67 @@ void SettingChanges::visit_calls(const Expression& expression) {
 }
 
 bool SettingChanges::may_affect_query(BoundQuery& query) const {
-  if (!may_change_setting_ && stable_setter_bodies_.empty()) return false;
+  if (!may_change_setting_ && stable_routines_.empty()) return false;
   const SettingReads reads = find_setting_reads(query);
   if (may_change_setting_)
     return reads.may_read_any || (sets_builtin_setting_ && !reads.names.empty());
-  return std::ranges::any_of(reads.literal_names, [this](const std::string& name) {
-    return std::ranges::any_of(stable_setter_bodies_, [&](const std::string& body) {
-      return body.find(name) != std::string::npos;
-    });
+  const auto is_read_indirectly = [&](const std::string& name) {
+    return reads.names.contains(name) ||
+           std::ranges::any_of(stable_routines_, [&](const StableRoutine& reader) {
+             return reads.callees.contains(reader.callee) &&
+                    reader.body.find('\'' + name + '\'') != std::string::npos;
+           });
+  };
+  return std::ranges::any_of(stable_routines_, [&](const StableRoutine& setter) {
+    const auto is_in_body = [&](std::string_view text) {
+      return setter.body.find(text) != std::string::npos;
+    };
+    // A routine of `query` itself may cache a value in a setting.
+    return (is_in_body("set_config") && std::ranges::any_of(reads.literal_names, is_in_body)) ||
+           (!reads.callees.contains(setter.callee) &&
+            std::ranges::any_of(setter.set_names, is_read_indirectly));
   });
 }
 
 void SettingChanges::collect_watched_settings(BoundQuery& query, SettingNames& names) const {
   if (may_change_setting_) names.merge(find_setting_reads(query).names);
-  if (has_stable_routine_) names.merge(find_setting_reads(query).literal_names);
+  if (!stable_routines_.empty()) names.merge(find_setting_reads(query).literal_names);
 }
 
 bool may_read_settings(BoundQuery& query) {
   const SettingReads reads = find_setting_reads(query);
   return reads.may_read_any || !reads.names.empty();
+}
+
+bool may_call_current_setting(BoundQuery& query) { return find_setting_reads(query).may_read_any; }
+
+SettingOverrides read_setting_values(const SettingNames& names, const ExecutionContext& context) {
+  SettingOverrides settings;
+  for (const std::string& name : names)
+    settings.values[name] = context.session.get_setting(name).value_or("");
+  return settings;
+}
+
+SettingOverrides find_common_settings(SettingNames names,
+                                      std::span<const RemoteOperation> returned_operations,
+                                      const ExecutionContext& context) {
+  SettingNames differing_names;
+  for (const RemoteOperation& operation : returned_operations) {
+    const auto* settings = std::get_if<SettingOverrides>(&operation);
+    if (settings == nullptr) continue;
+    for (const auto& [name, value] : settings->values) {
+      const bool is_equal = context.session.get_setting(name).value_or("") == value;
+      (is_equal ? names : differing_names).insert(name);
+    }
+  }
+  for (const std::string& name : differing_names) names.erase(name);
+  return read_setting_values(names, context);
+}
+
+void check_fragment_settings(const SettingOverrides& settings, const ExecutionContext& context) {
+  for (const auto& [name, value] : settings.values) {
+    if (context.session.get_setting(name).value_or("") != value) throw_changed_setting(name);
+  }
 }
 
 void watch_fragment_settings(const SettingNames& names, const StatementPlan& merge_plan,
@@ -142,9 +207,7 @@ void watch_fragment_settings(const SettingNames& names, const StatementPlan& mer
   for (const std::string& name : names) values[name] = context.session.get_setting(name);
   const auto check_values = [values = std::move(values)](ExecutionContext& statement_context) {
     for (const auto& [name, value] : values) {
-      if (statement_context.session.get_setting(name) == value) continue;
-      throw_not_distributable("changing a setting that the other pairs have used for the statement",
-                              "Change \"" + name + "\" before the statement starts.");
+      if (statement_context.session.get_setting(name) != value) throw_changed_setting(name);
     }
   };
   context.distribution->set_key_check(merge_plan, context, check_values);

@@ -38,9 +38,40 @@ constexpr auto kErrorFields =
   throw SqlException(std::move(error));
 }
 
+// The settings are stored like an error with an empty code. Removes them from the front of `bytes`.
+SettingOverrides take_fragment_settings(std::string_view& bytes) {
+  if (!bytes.starts_with(kErrorTag)) return {};
+  std::string_view input = bytes.substr(1);
+  Value value;
+  read_stored_value(input, value);
+  if (!value.get_string().empty()) return {};
+  read_stored_value(input, value);
+  bytes = input;
+  return decode_value<SettingOverrides>(value.get_string());
+}
+
+// Unlike GatheredRows, this is not called again when a paused query continues.
+Value check_gathered_rows(Arguments arguments, const CallContext& context) {
+  std::string_view bytes = arguments[0].get_string();
+  check_fragment_settings(take_fragment_settings(bytes), *context.execution);
+  return arguments[0];
+}
+
+const Function& get_check_function() {
+  static const Function kFunction =
+      make_internal_function("check of gathered rows", {.name = "check_settings",
+                                                        .parameter_types = {TypeId::kBytea},
+                                                        .result_type = TypeId::kBytea,
+                                                        .evaluate = check_gathered_rows,
+                                                        .volatility = Volatility::kStable});
+  return kFunction;
+}
+
 class GatheredRows final : public RowGenerator {
  public:
-  explicit GatheredRows(Value bytes) : bytes_(std::move(bytes)) {}
+  explicit GatheredRows(Value bytes) : bytes_(std::move(bytes)) {
+    take_fragment_settings(unread_bytes_);
+  }
 
   bool read_next(std::span<Value> row) override {
     if (unread_bytes_.empty()) return false;
@@ -427,14 +458,17 @@ class QuerySplitter {
       slots.push_back(statement_.allocate_slot());
     }
     name_columns(fragment);
-    const auto collect_settings = [this](BoundQuery& query, const KeyFacts&) {
+    bool needs_check = false;
+    const auto collect_settings = [&](BoundQuery& query, const KeyFacts&) {
+      needs_check |= may_call_current_setting(query);
       part_.reads_settings |= may_read_settings(query);
       setting_changes_.collect_watched_settings(query, part_.setting_names);
     };
     KeyFactWalker(statement_, binder_.context.execution.access,
                   {[](const TableRelation&, const KeyFacts&) {}, collect_settings})
         .walk_query(fragment, {});
-    const ExpressionPtr rows = make_literal_reference(binder_, fragments_.size(), TypeId::kBytea);
+    ExpressionPtr rows = make_literal_reference(binder_, fragments_.size(), TypeId::kBytea);
+    if (needs_check) rows = build_call(binder_, get_check_function(), TypeId::kBytea, {rows});
     fragments_.push_back(std::make_shared<BoundQuery>(std::move(fragment)));
     const ExpressionPtr call = build_call(binder_, get_gather_function(), TypeId::kRecord, {rows});
     return make_relation(GenerateNode{.calls = {{call, std::move(slots)}}});
@@ -482,6 +516,15 @@ std::string encode_fragment_error(const SqlError& error) {
   return bytes;
 }
 
-std::vector<const Function*> list_merge_functions() { return {&get_gather_function()}; }
+std::string encode_fragment_settings(const SettingOverrides& settings) {
+  std::string bytes(1, kErrorTag);
+  append_stored_value(bytes, Value::from_string(""));
+  append_stored_value(bytes, Value::from_string(encode_value(settings)));
+  return bytes;
+}
+
+std::vector<const Function*> list_merge_functions() {
+  return {&get_gather_function(), &get_check_function()};
+}
 
 }  // namespace holdfast::sql

@@ -45,6 +45,10 @@ void select_query_part(BinderState& binder, QueryPart& part);
 // them.
 std::string encode_fragment_error(const SqlError& error);
 
+// Returns what precedes the rows of all pairs, so that the statement fails with 0A000 if it starts
+// to read them with other values of `settings`.
+std::string encode_fragment_settings(const SettingOverrides& settings);
+
 std::vector<const Function*> list_merge_functions();
 
 }  // namespace holdfast::sql

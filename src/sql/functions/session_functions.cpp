@@ -1,5 +1,7 @@
 // Functions of the session, the clock, the random source and the server.
 
+#include <absl/strings/ascii.h>
+
 #include <cmath>
 
 #include "sql/catalog/extensions.h"
@@ -73,6 +75,9 @@ double generate_fraction(const CallContext& context) {
 
 Value get_setting(Arguments arguments, const CallContext& context) {
   const std::string_view name = arguments[0].get_string();
+  if (const DistributionContext* distribution = context.execution->distribution;
+      distribution != nullptr && distribution->read_setting_names != nullptr)
+    distribution->read_setting_names->insert(absl::AsciiStrToLower(std::string(name)));
   if (const auto value = context.execution->session.get_setting(name))
     return Value::from_string(*value);
   if (arguments.size() > 1 && arguments[1].is_true()) return {};

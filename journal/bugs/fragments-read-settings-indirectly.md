@@ -1,0 +1,25 @@
+# A query of all pairs filtered by an old setting that it read through a routine, or in a cursor
+
+**Found by** two expected failures in `tests/distributed/test_fragments.py`.
+
+**How it showed.** In `SELECT choose_seat(), (SELECT ... WHERE seat = get_chosen_seat())`, the subquery used the value from before `choose_seat`. A cursor whose transaction had written used the value of its `DECLARE`.
+
+**Cause.** The fragments run first, and only constant arguments of `current_setting` in the statement itself counted as their reads.
+
+**Fix.** A condition also stays out of the fragments if one of its routines has the name that another stable routine passes to `set_config`, or if its built-in functions read that setting. This gives one pair's answer.
+
+For the remaining cases, each pair records the names that `current_setting` reads in its fragments. Their values precede the gathered rows, and the merge compares them when it starts to read those. A difference gives 0A000.
+A name that only some pairs have changed is omitted, so a routine may still cache a value in a setting.
+
+| option | verdict |
+|---|---|
+| Follow calls through the bodies of all routines | The read set would not cover them, so two pairs could split one query differently. Not built. |
+| Compare at each change of a setting | Would refuse a routine that changes a setting and restores it. Not built. |
+| Compare in the generator of the gathered rows | A paused cursor creates that again, and a change between two fetches would fail. Not built. |
+| Gather the rows of a writer's cursor again | Each pair would have to hide the transaction's later writes, and only a paged scan keeps that limit. Not built. |
+
+**Cost.** The origin copies the gathered rows once more if a fragment has read a setting.
+
+**Still open.** Those cursors get 0A000 where one pair answers. A built-in function, such as a cast that reads the time zone, keeps the old value in such a cursor, and after a `STABLE` routine's indirect change.
+
+**Tests.** `test_condition_reads_the_setting_of_a_stable_routine`, `test_condition_reads_the_time_zone_of_a_stable_routine`, `test_indirect_change_by_a_stable_routine_is_refused`, `test_cursor_never_filters_by_an_outdated_setting`.
