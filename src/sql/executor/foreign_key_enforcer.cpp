@@ -439,17 +439,19 @@ void ForeignKeyEnforcer::check_index_entry(const ForeignKeyCheck& check) {
 void ForeignKeyEnforcer::finish_statement() {
   // The queued events and actions hold rows and keys of the tables that earlier actions wrote.
   ObjectUseScope written_tables(runtime_.get_context());
+  const auto fire_events = [this](std::size_t action_count) {
+    if (!triggers_.fire_events(action_count)) return;
+    ++statement_number_;  // A trigger may have changed the definition of an open table.
+    runtime_.get_access().advance_command();
+  };
   triggers_.queue_statement_events();
   if (pending_actions_.get_row_count() + pending_checks_.get_row_count() > 0) {
     runtime_.get_access().advance_command();
     ++statement_number_;  // A routine may have changed a table that an early check has opened.
+    const std::size_t initial_check_count = pending_checks_.get_row_count();
     // An action may queue further actions.
     for (std::size_t index = 0; index < pending_actions_.get_row_count(); ++index) {
-      // A trigger may have changed the definition of an open table.
-      if (triggers_.fire_events(index)) {
-        ++statement_number_;
-        runtime_.get_access().advance_command();
-      }
+      fire_events(index);
       const auto check = decode_value<ForeignKeyCheck>(pending_actions_.get_row(index));
       if (is_check_superseded(check, index)) {
         pending_checks_.append_row(encode_value(check));
@@ -458,6 +460,9 @@ void ForeignKeyEnforcer::finish_statement() {
       }
       triggers_.queue_statement_events();
     }
+    // As in PostgreSQL, the checks of an action's rows follow the triggers of the earlier writes.
+    if (pending_checks_.get_row_count() > initial_check_count)
+      fire_events(pending_actions_.get_row_count());
     for (std::size_t index = 0; index < pending_checks_.get_row_count(); ++index) {
       run_check(decode_value<ForeignKeyCheck>(pending_checks_.get_row(index)));
     }

@@ -58,3 +58,29 @@ CREATE TRIGGER keep AFTER UPDATE ON all_groups FOR EACH ROW EXECUTE FUNCTION kee
 INSERT INTO groups VALUES ('vegetable', NULL), ('fruit', NULL), ('apple', 'fruit')
 UPDATE groups SET name = upper(name), parent = CASE name WHEN 'apple' THEN 'vegetable' END
 SELECT * FROM groups ORDER BY name
+-- The checks of the rows that an action writes follow the triggers of the statement's last row.
+CREATE TABLE depots (id int PRIMARY KEY)
+CREATE TABLE engines (id int PRIMARY KEY, depot int DEFAULT 0 REFERENCES depots ON DELETE SET DEFAULT)
+CREATE FUNCTION add_default_depot() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO depots VALUES (0) ON CONFLICT DO NOTHING; RETURN NULL; END'
+CREATE TRIGGER later AFTER DELETE ON depots FOR EACH ROW EXECUTE FUNCTION add_default_depot()
+INSERT INTO depots VALUES (1), (2), (3); INSERT INTO engines VALUES (1, 1), (2, 2), (3, 3)
+DELETE FROM depots WHERE id = 1
+SELECT * FROM engines ORDER BY id
+ALTER TABLE engines ADD UNIQUE (depot) DEFERRABLE
+DELETE FROM depots WHERE id = 2
+CREATE FUNCTION remove_duplicates() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM engines WHERE depot = 0 AND id > 1; RETURN NULL; END'
+CREATE TRIGGER last AFTER DELETE ON depots FOR EACH ROW EXECUTE FUNCTION remove_duplicates()
+DELETE FROM depots WHERE id = 2
+SELECT * FROM engines ORDER BY id
+-- So do they follow its statement triggers, which cannot hide a violation by changing a row's key.
+DROP TRIGGER last ON depots
+CREATE TRIGGER last AFTER DELETE ON depots EXECUTE FUNCTION remove_duplicates()
+DELETE FROM depots WHERE id = 3
+SELECT * FROM engines ORDER BY id
+DROP TRIGGER later ON depots; DROP TRIGGER last ON depots; INSERT INTO depots VALUES (4); UPDATE engines SET depot = 4; DELETE FROM depots WHERE id = 0
+CREATE FUNCTION renumber_engines() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE engines SET id = id + 10; RETURN NULL; END'
+CREATE TRIGGER later AFTER DELETE ON depots FOR EACH ROW EXECUTE FUNCTION renumber_engines()
+DELETE FROM depots WHERE id = 4
+INSERT INTO depots VALUES (0); INSERT INTO engines VALUES (2, 0)
+DELETE FROM depots WHERE id = 4
+SELECT * FROM engines ORDER BY id
