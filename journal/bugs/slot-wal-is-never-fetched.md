@@ -15,6 +15,7 @@ Two other fixes were not built. Repeating the data copy takes the node out of th
 **Cost.** The transfer shares the network and the disk with the stream. It starts above three times the reserve, and gives up below 2.5 times, so that it never makes the disk low.
 Two tests needed a primary that lacks the WAL. They now give it a disk that is not low, but too small for that WAL.
 
-**What remains.** While a disk has no space for it, the WAL has fewer copies.
+**What remains.** While a disk has no space for it, the WAL has fewer copies. If the other disks fail while the node has no space, no copy of that WAL exists, and the slot is reported as lost. To prevent that, the node would have to keep WAL that does not fit, or to stay out of the pair,
+which would stop commits for a slot's sake. Neither was attempted. The expected failure is `test_slot_survives_on_a_node_that_had_no_space`.
 
 **Tests.** `test_node_fetches_the_wal_of_a_slot_once_it_has_space`, and `WriteAheadLogModelTest.PrependsEntriesBesideAppendsTrimsAndCrashes`.

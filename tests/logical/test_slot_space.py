@@ -259,3 +259,21 @@ def test_standby_keeps_its_role_if_a_stream_reads_its_damaged_wal(create_cluster
     wait_until(lambda: fetch_stream_error(cluster) == "55000")
     connection.execute("INSERT INTO sales VALUES (100)")
     assert not has_replaced_data(cluster, standby)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a node without space keeps no older WAL")
+def test_slot_survives_on_a_node_that_had_no_space(create_cluster, monkeypatch):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(buffer_pool="16MB")
+    promote_node_without_slot_wal(cluster, has_copied=False)
+    peers = [cluster.find_node("spare"), cluster.find_node("standby")]
+    kill_nodes(cluster, peers)
+    for peer in peers:
+        shutil.rmtree(peer.data_directory)
+    cluster.start_processes()
+    sale_ids = None
+    with suppress(psycopg2.Error), ChangeStream(cluster.uri) as stream:
+        sale_ids = read_last_ids(stream, 41)
+        if sale_ids != list(range(1, 42)):
+            pytest.fail("the stream has skipped changes")
+    assert sale_ids is not None
