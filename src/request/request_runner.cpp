@@ -49,9 +49,12 @@ SqlError convert_defect(const std::exception& exception, const Session& session)
 bool is_slot_drop_due(const Session& session) {
   const std::optional<RemoteSlot>& slot = session.replication->remote_slot;
   const Phase phase = session.progress->phase;
-  return slot && (phase == Phase::kDropRemoteSlot ||
-                  (slot->drop_condition == sql::SlotDropCondition::kRollback &&
-                   (phase != Phase::kCommit || !session.attempt.is_resumed())));
+  if (!slot) return false;
+  if (phase == Phase::kDropRemoteSlot) return true;
+  // A takeover publishes or voids each commit record, and the session's end rolls back any writes.
+  const bool is_committed = phase == Phase::kCommit && session.attempt.is_resumed() &&
+                            !session.handle->get_summary().has_writes;
+  return is_committed == (slot->drop_condition == sql::SlotDropCondition::kCommit);
 }
 
 }  // namespace

@@ -78,6 +78,8 @@ PublisherConnection::PublisherConnection(const std::string& connection_string,
 }
 
 TextRows PublisherConnection::run_query(const std::string& text, std::size_t column_count) {
+  // The error of an earlier query has left its ReadyForQuery unread.
+  if (!is_copying_ && PQtransactionStatus(connection_.get()) == PQTRANS_ACTIVE) take_result();
   send_query(text);
   TextRows rows;
   while (const Result result = take_result()) {

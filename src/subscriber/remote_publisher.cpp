@@ -11,6 +11,13 @@
 #include "subscriber/quoting.h"
 
 namespace holdfast::subscriber {
+namespace {
+
+// These bound each wait for the end of a slot's sender.
+constexpr int kMaxAttemptCount = 200;
+constexpr Duration kAttemptInterval = std::chrono::milliseconds(25);
+
+}  // namespace
 
 std::string RemotePublisher::format_publication_literals() const {
   return fmt::to_string(
@@ -85,26 +92,41 @@ bool RemotePublisher::create_slot() try {
   throw;
 }
 
+// After a RENAME, the sender of the cancelled worker has another application_name until it ends.
 void RemotePublisher::check_slot_droppable() {
-  const TextRows rows = connection_.run_query(
-      format_slot_query("active_pid, active_pid IN (SELECT pid FROM pg_stat_activity WHERE "
-                        "application_name <> current_setting('application_name'))"),
-      2);
-  if (rows.empty()) {
+  const std::string query = format_slot_query(
+      "active_pid, active_pid IN (SELECT pid FROM pg_stat_activity WHERE "
+      "application_name <> current_setting('application_name'))");
+  for (int count = 1;; ++count, std::this_thread::sleep_for(kAttemptInterval)) {
+    const TextRows rows = connection_.run_query(query, 2);
+    if (rows.empty()) {
+      sql::throw_formatted_error(sqlstate::kConnectionFailure,
+                                 "replication slot \"{}\" does not exist on the publisher",
+                                 subscription_.slot_name);
+    }
+    if (rows[0][1] != "t") return;
+    if (count < kMaxAttemptCount) continue;
     sql::throw_formatted_error(sqlstate::kConnectionFailure,
-                               "replication slot \"{}\" does not exist on the publisher",
-                               subscription_.slot_name);
+                               "replication slot \"{}\" is active for PID {} on the publisher",
+                               subscription_.slot_name, rows[0][0]);
   }
-  if (rows[0][1] != "t") return;
-  sql::throw_formatted_error(sqlstate::kConnectionFailure,
-                             "replication slot \"{}\" is active for PID {} on the publisher",
-                             subscription_.slot_name, rows[0][0]);
 }
 
+// A worker that is not cancelled yet can start a sender after terminate_sender(). With the option
+// WAIT, the publisher could drop the slot long after the caller has reported a failure.
 void RemotePublisher::drop_slot_if_present() {
-  terminate_sender();
-  if (!has_slot()) return;
-  connection_.run_query("DROP_REPLICATION_SLOT " + quote_identifier(subscription_.slot_name));
+  for (int count = 1;; ++count, std::this_thread::sleep_for(kAttemptInterval)) {
+    terminate_sender();
+    if (!has_slot()) return;
+    try {
+      connection_.run_query("DROP_REPLICATION_SLOT " + quote_identifier(subscription_.slot_name));
+      return;
+    } catch (const SqlException& exception) {
+      if (count == kMaxAttemptCount ||
+          !exception.get_error().message.starts_with("the publisher reported 55006"))
+        throw;
+    }
+  }
 }
 
 LogPosition RemotePublisher::read_confirmed_position() {
@@ -116,8 +138,6 @@ LogPosition RemotePublisher::read_confirmed_position() {
 }
 
 void RemotePublisher::terminate_sender() {
-  constexpr int kMaxAttemptCount = 200;
-  constexpr Duration kAttemptInterval = std::chrono::milliseconds(25);
   const std::string query = format_slot_query("pg_terminate_backend(active_pid)") +
                             " AND active_pid IN (SELECT pid FROM pg_stat_activity WHERE "
                             "application_name = current_setting('application_name'))";

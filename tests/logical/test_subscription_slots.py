@@ -1,10 +1,14 @@
 """CREATE and DROP SUBSCRIPTION change the publisher's slot only if they commit."""
 
-from contextlib import contextmanager, suppress
+import os
+import signal
+import time
+from contextlib import ExitStack, contextmanager, suppress
 
 import psycopg
 import pytest
 from change_stream import ChangeStream, get_sqlstate
+from disk_faults import STALL, Operation, inject_disk_fault, preload_injector
 from history import REFUSAL_SQLSTATE
 from holdfast_tools.cluster import wait_until
 from node_tools import kill_and_restart, kill_nodes
@@ -217,3 +221,70 @@ def test_drop_that_fails_a_deferred_check_keeps_the_slot(link):
     link.subscriber.execute(f"DROP SUBSCRIPTION {name}")
     assert query_column(link.subscriber, "TABLE audit") == ["DROP SUBSCRIPTION"]
     assert query_column(link.publisher, LIST_SLOTS) == []
+
+
+def has_sent_query(link, pattern):
+    return query_value(
+        link.publisher,
+        f"""SELECT count(*) > 0 FROM pg_stat_activity
+            WHERE backend_type = 'walsender' AND state = 'idle' AND query LIKE '{pattern}'""",
+    )
+
+
+def test_drop_waits_for_the_sender_with_the_previous_name(link):
+    link.subscriber.execute(link.statement)
+    wait_until_copied(link.subscriber)
+    sender_query = "SELECT pid FROM pg_stat_replication WHERE state = 'streaming'"
+    [process_id] = wait_until(lambda: query_column(link.publisher, sender_query))
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        link.subscriber.execute("ALTER SUBSCRIPTION feed RENAME TO renamed")
+        drop = start_call(link.subscriber.execute, "DROP SUBSCRIPTION renamed")
+        wait_until(lambda: drop.done() or has_sent_query(link, "SELECT active_pid%"))
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    drop.result()
+    assert query_column(link.publisher, LIST_SLOTS) == []
+
+
+def test_drop_waits_for_a_sender_that_starts_after_the_check(cluster, link, postgres_uri):
+    with ExitStack() as streams:
+        with pause_drop_after_commit(cluster, link, postgres_uri) as drop:
+            streams.enter_context(ChangeStream(postgres_uri))
+        wait_until(lambda: drop.done() or has_sent_query(link, "DROP_REPLICATION_SLOT%"))
+    drop.result()
+    assert query_column(link.publisher, LIST_SLOTS) == []
+
+
+@pytest.mark.parametrize("is_drop", [False, True])
+@pytest.mark.parametrize("stalled_role", ["primary", "standby"])
+def test_slot_follows_the_inherited_commit_of_a_closing_session(
+    create_cluster, monkeypatch, postgres_uri, stalled_role, is_drop
+):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(disk_timeout="60s")
+    link = Link(postgres_uri, cluster)
+    link.publisher.execute("CREATE PUBLICATION feed")
+    creation = f"{link.statement} WITH (enabled = false)"
+    if is_drop:
+        link.subscriber.execute(creation)
+    session_id = link.subscriber.info.backend_pid
+    administrator = cluster.open_connection()
+    with inject_disk_fault(
+        cluster.find_node(stalled_role), Operation.SYNC, STALL
+    ) as wait_for_stall:
+        start_call(link.subscriber.execute, "DROP SUBSCRIPTION feed" if is_drop else creation)
+        wait_for_stall()
+        # The assertion holds for any timing. These delays let the commit record, and then the
+        # closure, reach the standby.
+        time.sleep(1)
+        administrator.execute(f"SELECT pg_terminate_backend({session_id})")
+        time.sleep(0.5)
+        cluster.kill_node("primary")
+    cluster.start_processes()
+    cluster.wait_until_in_sync()
+    sessions = f"SELECT pid FROM pg_stat_activity WHERE pid = {session_id}"
+    wait_until(lambda: query_column(administrator, sessions) == [])
+    subscription_names = query_column(administrator, LIST_SUBSCRIPTIONS)
+    assert query_column(link.publisher, LIST_SLOTS) == subscription_names
