@@ -11,6 +11,15 @@ Every node keeps that horizon, so a takeover needs nothing. A batch of up to 8 K
 
 Refusing `nextval` instead of its commit was rejected: it would also fail sessions that already have an outcome, and need no further space.
 
-**What remains.** Larger batches are refused, because they could fill the disk and end both members. So is the `PREPARE TRANSACTION` of a transaction that only holds locks.
+Two cases stayed open at first. A transaction that only holds locks has neither id, so the horizon now also has a time, and `PREPARE TRANSACTION` compares the transaction's start with it.
+A step of the clock moves that limit, which admits or refuses transactions only for the length of the step. A budget for all prepared locks was rejected, because each new session would also store an outcome.
 
-**Tests.** `test_open_transaction_ends_on_an_exhausted_disk` and `test_open_transaction_is_prepared_on_an_exhausted_disk_after_a_takeover`.
+Larger batches of notifications are accepted while all open transactions have written at most 1/32 of the reserve, and a quarter of the primary's available space. No new notification can arrive, so that also bounds the sum of all later batches.
+A commit writes each notification, its erasure and its batch, so the default reserve admits about 10 MiB.
+
+**What remains.** Beyond that, or beside a large open transaction, the `COMMIT` is refused, because it could fill the disk and end both members. The standby reports only the level of its disk, so a higher limit needs a change of the protocol.
+The expected failure is the larger case of `test_notifications_of_an_open_transaction_commit_on_an_exhausted_disk`.
+
+**Cost.** A standby with less free space than those batches exits.
+
+**Tests.** That one, `test_notifications_of_open_transactions_do_not_fill_an_exhausted_disk`, `test_open_transaction_ends_on_an_exhausted_disk` and `test_open_transaction_is_prepared_on_an_exhausted_disk_after_a_takeover`.

@@ -95,7 +95,7 @@ class WorkVisitor {
                                           encode_value(*work.reference)};
     const std::optional<LedgerEntry> entry = call_write_thread([&](TransactionManager& manager) {
       end_vote_pause(manager, session_.id);
-      start_prepare(manager, session_.id, description);
+      start_prepare(manager, session_.id, description, description.prepare_time);
       return store_participant_entry(manager, session_, *work.reference, work.ledger_plan);
     });
     if (entry) send_answer(VoteAnswer(*entry));

@@ -46,9 +46,11 @@ void request_prepare(SessionEnvironment& environment, Session& session,
       .global_id = command.global_id,
       .owner_id = scope.get_context().role_id,
       .prepare_time = environment.scheduler.get_loop().get_wall_time()};
+  const WallTime transaction_time = scope.get_context().transaction_time;
   TransactionHandle& handle = *session.handle;
   handle.call_write_thread([&](Interrupts&) {
-    start_prepare(handle.get_link().get_manager(), handle.get_session_id(), description);
+    start_prepare(handle.get_link().get_manager(), handle.get_session_id(), description,
+                  transaction_time);
   });
 } catch (const SqlException&) {
   session.reply.discard_rows();

@@ -24,10 +24,11 @@ enum class SpaceLevel : std::uint8_t {
   kExhausted,  // Below half of it: the rest is for rollbacks, commits and checkpoints.
 };
 
-// The next ids that transactions would have got at some moment.
+// The next ids that transactions would have got at `time`.
 struct TransactionHorizon {
   std::uint64_t write_id = 0;
   std::uint64_t transaction_id = 0;
+  WallTime time{};
 };
 
 // Keeps a reserve in the file system of a PageStore; see journal/disk-reserve.md.

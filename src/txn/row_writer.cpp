@@ -48,10 +48,22 @@ std::optional<SpaceLevel> find_refused_level(const WriteRecord& record, std::siz
   return SpaceLevel::kExhausted;
 }
 
-void check_disk_space(const DiskSpace& space, const WriteRecord& record, std::size_t stored_size) {
+// A full disk refuses NOTIFY, so the open transactions have written all notifications that remain
+// to be stored. Their sum must be small, because only the level of the standby's disk is known.
+bool has_space_for_notifications(const VersionStore& versions) {
+  constexpr std::uint64_t kReserveDivisor = 32;
+  const DiskSpace& space = versions.get_pages().get_disk_space();
+  return versions.get_table().get_written_size() <=
+         std::min(space.get_reserve_size() / kReserveDivisor, space.get_available_size() / 4);
+}
+
+void check_disk_space(const VersionStore& versions, const WriteRecord& record,
+                      std::size_t stored_size) {
+  const DiskSpace& space = versions.get_pages().get_disk_space();
   if (record.tree_id >= kFirstUserTree) {
     space.check_level(record.payload ? SpaceLevel::kFull : SpaceLevel::kExhausted, stored_size);
   } else if (const std::optional<SpaceLevel> level = find_refused_level(record, stored_size)) {
+    if (record.tree_id == kNotificationTree && has_space_for_notifications(versions)) return;
     space.check_level(*level);
   }
 }
@@ -72,7 +84,7 @@ void write_fragments(TransactionManager& manager, Interrupts& interrupts,
   const auto size = static_cast<std::uint32_t>(record.payload->size());
   for (std::uint32_t offset = 0; offset < size; offset += kFragmentSize) {
     interrupts.throw_if_raised();
-    check_disk_space(manager.versions.get_pages().get_disk_space(), record, size);
+    check_disk_space(manager.versions, record, size);
     manager.versions.write_fragment(
         {record.write_id, size, offset, record.payload->substr(offset, kFragmentSize)});
     manager.pace_fragments();
@@ -241,8 +253,7 @@ void RowWriter::store_version(TreeSlot& slot, const WriteRecord& record, const E
   if (const auto sequence = versions.get_table().find_drop_sequence(record.tree_id);
       sequence && *sequence <= versions.get_purged_sequence())
     return;
-  check_disk_space(versions.get_pages().get_disk_space(), record,
-                   slot.get_value().value_or(std::string_view()).size());
+  check_disk_space(versions, record, slot.get_value().value_or(std::string_view()).size());
   // An exhausted disk refuses new rows, so only such commits can add outcomes without bound.
   if (record.tree_id == kCommitOutcomeTree && replaced == nullptr &&
       is_transaction_empty(versions, task_.get_session_id()))

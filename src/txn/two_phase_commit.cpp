@@ -39,7 +39,7 @@ void check_prepared_memory(TransactionManager& manager, SessionId session_id) {
 }  // namespace
 
 void start_prepare(TransactionManager& manager, SessionId session_id,
-                   PreparedDescription description) {
+                   PreparedDescription description, WallTime transaction_time) {
   const PreparedTransactionTable& table = manager.versions.get_prepared_transactions();
   if (table.find_by_session(session_id) != nullptr) return;
   if (description.global_id.size() > kMaxGlobalIdSize) {
@@ -61,7 +61,10 @@ void start_prepare(TransactionManager& manager, SessionId session_id,
   }
   // A client may never decide its transaction. A coordinator does, and a DROP needs its branches.
   if (description.coordinator.empty()) {
-    check_transaction_end_space(manager.versions, session_id);
+    // A transaction that only holds locks has no id that shows its age.
+    const DiskSpace& space = manager.versions.get_pages().get_disk_space();
+    if (transaction_time >= space.get_exhaustion_horizon().time)
+      check_transaction_end_space(manager.versions, session_id);
     check_prepared_memory(manager, session_id);
   }
   manager.versions.assign_transaction_id(session_id);

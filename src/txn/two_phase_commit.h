@@ -17,8 +17,9 @@ namespace holdfast {
 
 // Makes the session's commit prepare its transaction instead of publishing it. Throws 22023 if the
 // global id is too long, 42710 if it is in use, and 53200 beyond kMaxPreparedCount transactions.
+// Without a coordinator, throws 53100 if a disk has been exhausted since before `transaction_time`.
 void start_prepare(TransactionManager& manager, SessionId session_id,
-                   PreparedDescription description);
+                   PreparedDescription description, WallTime transaction_time);
 
 // Logs the locks of a transaction that start_prepare() was called for, and has no effect on any
 // other. Must follow its last lock request. Suspends. Throws 0A000 if the session also holds one of

@@ -48,7 +48,8 @@ VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages,
   });
   pages_.get_disk_space().set_horizon_source([this] {
     return TransactionHorizon{to_integer(state_.next_write_id),
-                              static_cast<std::uint64_t>(transaction_ids_.get_next_id())};
+                              static_cast<std::uint64_t>(transaction_ids_.get_next_id()),
+                              scheduler_.get_loop().get_wall_time()};
   });
 }
 

@@ -196,8 +196,9 @@ def test_nodes_start_without_a_free_block(cluster):
         ("SELECT nextval('numbers')", "COMMIT"),
         ("SELECT pg_current_xact_id()", "COMMIT"),
         ("INSERT INTO sales VALUES (1)", "PREPARE TRANSACTION 'sale'"),
+        ("LOCK sales; SELECT pg_advisory_xact_lock(1)", "PREPARE TRANSACTION 'sale'"),
     ],
-    ids=["notify", "nextval", "id", "prepare"],
+    ids=["notify", "nextval", "id", "prepare", "prepare locks"],
 )
 def test_open_transaction_ends_on_an_exhausted_disk(cluster, statement, ending):
     cluster.open_connection().execute("CREATE SEQUENCE numbers")
@@ -209,14 +210,54 @@ def test_open_transaction_ends_on_an_exhausted_disk(cluster, statement, ending):
     connection.execute(ending)
 
 
-def test_open_transaction_is_prepared_on_an_exhausted_disk_after_a_takeover(cluster):
-    connection = cluster.open_connection()
-    connection.execute("BEGIN; INSERT INTO sales VALUES (1)")
+def exhaust_disks(cluster):
     nodes = cluster.fetch_pair().nodes
     for node in nodes:
         occupy_disk(node, 12 << 20)
     for node in nodes:
         wait_until(lambda: node.fetch_status()["disk"]["available_size"] < RESERVE // 2)
+
+
+@pytest.mark.parametrize(
+    "count",
+    [
+        30,
+        pytest.param(
+            150,
+            marks=pytest.mark.xfail(
+                raises=psycopg.errors.DiskFull,
+                reason="the primary does not know how much space an exhausted standby has",
+            ),
+        ),
+    ],
+)
+def test_notifications_of_an_open_transaction_commit_on_an_exhausted_disk(cluster, count):
+    listener, payloads = open_listener(cluster)
+    connection = cluster.open_connection()
+    connection.execute("BEGIN;" + NOTIFY_SEATS.replace("150", str(count)))
+    exhaust_disks(cluster)
+    connection.execute("COMMIT")
+    wait_until(lambda: listener.execute("SELECT 1") and len(payloads) == count)
+
+
+def test_notifications_of_open_transactions_do_not_fill_an_exhausted_disk(cluster):
+    process_ids = list_process_ids(cluster)
+    listener, _ = open_listener(cluster)
+    listener.execute("BEGIN")
+    connections = [cluster.open_connection() for _ in range(40)]
+    for connection in connections:
+        connection.execute("BEGIN;" + NOTIFY_SEATS.replace("150", "30"))
+    exhaust_disks(cluster)
+    assert not all([try_statement(connection, "COMMIT") for connection in connections])
+    assert query_value(cluster.open_connection(), "SELECT count(*) FROM sales") == 0
+    assert list_process_ids(cluster) == process_ids
+
+
+@pytest.mark.parametrize("statement", ["INSERT INTO sales VALUES (1)", "LOCK sales"])
+def test_open_transaction_is_prepared_on_an_exhausted_disk_after_a_takeover(cluster, statement):
+    connection = cluster.open_connection()
+    connection.execute(f"BEGIN; {statement}")
+    exhaust_disks(cluster)
     kill_and_restart(cluster, "primary")
     assert not try_statement(cluster.open_connection(), "BEGIN; PREPARE TRANSACTION 'later'")
     connection.execute("PREPARE TRANSACTION 'sale'")
