@@ -144,8 +144,11 @@ void SlotManager::wait_for_earlier_writers(StatementTask& task,
   };
   const auto list_earlier_writers = [&](WriteId end_id) {
     std::set<SessionId> session_ids = table.list_writing_sessions();
-    std::erase_if(session_ids,
-                  [&](SessionId id) { return table.find_transaction(id)->id >= end_id; });
+    // A session with only reserved write sets has no transaction, and no change to stream.
+    std::erase_if(session_ids, [&](SessionId id) {
+      const Transaction* transaction = table.find_transaction(id);
+      return transaction == nullptr || transaction->id >= end_id;
+    });
     return session_ids;
   };
   // Writers log nothing for a publication until it commits. A later change of a publication sees

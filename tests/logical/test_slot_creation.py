@@ -7,6 +7,8 @@ from holdfast_tools.cluster import wait_until
 from postgres_tools import query_column, query_value, start_call
 
 CREATE_SLOT = "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')"
+UNDONE_WRITE = """BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT sale;
+    INSERT INTO sales VALUES (1), (3); ROLLBACK TO sale"""
 WAIT_S = 0.5  # For a call that may have to wait.
 
 
@@ -54,6 +56,31 @@ def test_commit_after_the_creation_is_streamed(cluster, connection, is_publicati
         if is_slot_first:
             assert stream.read_new_rows() == [("1", None)]
         assert stream.read_new_rows() in ([("1", None)], [("2", None)])
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_creation_beside_only_undone_writes(cluster, connection, is_prepared):
+    connection.execute("CREATE PUBLICATION feed FOR TABLE sales")
+    writer = cluster.open_connection()
+    writer.execute(UNDONE_WRITE)
+    if is_prepared:
+        writer.execute("PREPARE TRANSACTION 'sale'")
+    creation = start_creation(cluster, connection)
+    is_slot_first = has_ended(creation)
+    writer.execute(
+        "COMMIT PREPARED 'sale'" if is_prepared else "INSERT INTO sales VALUES (1); COMMIT"
+    )
+    creation.result()
+    connection.execute("INSERT INTO sales VALUES (2)")
+    with ChangeStream(cluster.uri) as stream:
+        if is_slot_first and not is_prepared:
+            assert stream.read_new_rows() == [("1", None)]
+        assert stream.read_new_rows() in ([("1", None)], [("2", None)])
+
+
+def test_creation_does_not_wait_for_its_own_undone_writes(connection):
+    connection.execute(f"SET statement_timeout = '20s'; {UNDONE_WRITE}")
+    connection.execute(CREATE_SLOT)
 
 
 @pytest.mark.parametrize("has_written", [True, False])
