@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/fiber.h"
+#include "sql/binder/copied_domain_values.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/from_lowering.h"
@@ -326,6 +327,11 @@ void lower_write(Scope& scope, const resolved::Insert& source) {
   if (table->kind == RelationKind::kView) insert.replaced_event = TriggerEvent::kInsert;
   if (!scope.source->from.empty()) scope.query->from = lower_relation(scope, scope.source->from[0]);
   insert.values = lower_new_row(scope, source);
+  // DO UPDATE uses the same plan for other values.
+  if (!source.on_conflict || !source.on_conflict->is_update) {
+    insert.write_plan = omit_checks_of_copied_values(
+        insert.write_plan, *scope.source, source.values, write_target, scope.state.context.catalog);
+  }
   if (source.on_conflict)
     insert.on_conflict = lower_conflict_clause(scope, *table, *source.on_conflict);
   insert.new_row_slot = allocate_target_row(scope, *table);
@@ -351,6 +357,13 @@ void lower_write(Scope& scope, const resolved::Update& source) {
                     .key_slot = target.get_key_slot(),
                     .old_row_slot = target.first_slot,
                     .assignments = lower_assignments(scope, source.assignments)};
+  if (!update.write_plan->domain_checks.empty()) {
+    std::vector<resolved::ColumnValue> values;
+    for (const resolved::Assignment& item : source.assignments)
+      values.insert(values.end(), item.values.begin(), item.values.end());
+    update.write_plan = omit_checks_of_copied_values(update.write_plan, *scope.source, values,
+                                                     write_target, scope.state.context.catalog);
+  }
   // TableWriter takes the stronger lock only if a key really changes, since ORMs assign every
   // column.
   target.lock = RowLock{LockMode::kForNoKeyUpdate};
