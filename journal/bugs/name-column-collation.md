@@ -10,4 +10,4 @@ Three differences from PostgreSQL 18 were traced with it:
 |---|---|---|
 | `date_trunc('day', t, 'GMT')` in Europe/Dublin | That zone used GMT as standard time, and now as negative daylight saving time. PostgreSQL then takes the abbreviation for the whole zone | Matched. An index on such a call no longer serves queries; `'UTC'` does |
 | `max(c \|\| p)` over conflicting collations succeeds in PostgreSQL | Only with one row: it fails at the first comparison | Kept. Holdfast gives the same 42P22 before it reads rows, as documented |
-| `CREATE TABLE AS SELECT CASE WHEN true THEN plain ELSE c END` | PostgreSQL takes the collation after constant folding, and gives `C` only `WITH NO DATA` | Kept. Holdfast gives `C` in both forms, as the SQL rules do |
+| `CREATE TABLE AS SELECT CASE WHEN true THEN plain ELSE c END` | PostgreSQL takes the collation after constant folding, and gives `C` only `WITH NO DATA` | Kept at first, and [matched later](created-table-ignores-folded-case.md) |

@@ -18,7 +18,7 @@ DOCUMENTS = """CREATE TABLE documents (words tsvector) PARTITION BY RANGE (words
     CREATE TABLE high PARTITION OF documents DEFAULT; INSERT INTO documents VALUES ('aa')"""
 COLLATIONS = """CREATE TABLE stations (name text, code text COLLATE "C");
     INSERT INTO stations VALUES ('é', 'é');
-    CREATE TABLE labels AS SELECT CASE WHEN true THEN name ELSE code END AS label FROM stations"""
+    CREATE TABLE labels AS SELECT CASE 1 WHEN 1 THEN name ELSE code END AS label FROM stations"""
 UNVALIDATED = """CREATE DOMAIN seat AS int; CREATE TABLE tickets AS SELECT 500::seat AS number;
     ALTER DOMAIN seat ADD CHECK (VALUE < 100) NOT VALID"""
 OPERATOR = """CREATE DOMAIN code AS text;
@@ -34,10 +34,9 @@ CASES = {
         "INSERT INTO runs VALUES ('2027-01-05 23:00', 'CST')",
     ),
     "range_partitions_of_documents": (DOCUMENTS, "TABLE high"),
-    "collation_of_a_constant_case": (COLLATIONS, "SELECT upper(label) FROM labels"),
+    "collation_of_a_simple_case": (COLLATIONS, "SELECT upper(label) FROM labels"),
     "unread_json_surrogate": (r"""SELECT '"\ud800"'::json ->> 0""",),
-    "inserted_value_of_the_domain": (UNVALIDATED, "INSERT INTO tickets TABLE tickets"),
-    "assigned_value_of_the_domain": (UNVALIDATED, "UPDATE tickets SET number = number"),
+    "assigned_subquery_of_the_domain": (UNVALIDATED, "UPDATE tickets SET number = (TABLE tickets)"),
     "domain_operator_with_any": (OPERATOR, "SELECT 'A'::code = ANY (ARRAY['a'::code])"),
     "domain_operator_with_using": (OPERATOR, CODES, "SELECT FROM codes JOIN codes y USING (a)"),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),

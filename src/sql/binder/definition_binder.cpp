@@ -5,14 +5,17 @@
 #include <array>
 #include <utility>
 
+#include "common/fiber.h"
 #include "sql/binder/domain_lowering.h"
 #include "sql/binder/query_lowering.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/functions/routine_calls.h"
+#include "sql/parser/ast_ddl.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"
 #include "sql/resolver/resolver.h"
+#include "sql/types/type_info.h"
 
 namespace holdfast::sql {
 namespace {
@@ -32,6 +35,33 @@ std::vector<QueryColumn> describe_columns(const ResolvedQuery& query, CatalogRea
     columns.push_back({output.name, {type.id, modifier, type.domain_id}, type.collation.collation});
   }
   return columns;
+}
+
+// Returns whether `condition` is true, or nothing if it is not a constant.
+std::optional<bool> fold_condition(const ResolvedPtr& condition, const BindingContext& context) {
+  bool has_other_input = false;
+  visit_nodes(*condition, {[&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
+    has_other_input |= !node.has_node<resolved::Constant, resolved::Call, resolved::Cast,
+                                      resolved::BooleanOperation, resolved::ValueTest>();
+  }});
+  if (has_other_input) return std::nullopt;
+  const ExpressionPtr value = lower_standalone_expression(condition, {}, context).expression;
+  if (value->kind != ExpressionKind::kConstant) return std::nullopt;
+  return !value->constant.is_null() && value->constant.get_bool();
+}
+
+// Returns the result that the constant conditions of a searched CASE select, or else `value`.
+ResolvedPtr fold_case(const ResolvedPtr& value, const BindingContext& context) {
+  const auto* node = value->find_node<resolved::Case>();
+  if (node == nullptr || node->has_operand) return value;
+  check_stack_depth();
+  const ResolvedList& arguments = value->arguments;
+  for (std::size_t index = 0; index + 1 < arguments.size(); index += 2) {
+    const std::optional<bool> is_true = fold_condition(arguments[index], context);
+    if (!is_true) return value;
+    if (*is_true) return fold_case(arguments[index + 1], context);
+  }
+  return fold_case(arguments.back(), context);
 }
 
 }  // namespace
@@ -89,10 +119,20 @@ ViewQuery define_view_query(const ast::Query& query, const BindingContext& conte
   return {encode_query(tree), describe_columns(*tree, context.catalog)};
 }
 
-QueryDescription describe_query(const ast::Query& query, const BindingContext& context) {
-  const ResolvedQueryPtr tree = resolve_query(query, {}, context).query;
+QueryDescription describe_query(const ast::CreateTableAs& statement,
+                                const BindingContext& context) {
+  auto tree = std::make_shared<ResolvedQuery>(*resolve_query(*statement.query, {}, context).query);
   BinderState state{.context = context, .reads_rows = false};
   lower_query(state, *tree);
+  // PostgreSQL takes the collations of a filled table from the plan, in which constants are folded.
+  for (resolved::OutputColumn& output : tree->outputs) {
+    if (!statement.has_data || statement.is_materialized_view ||
+        !is_collatable_type(output.value->type.id))
+      continue;
+    ValueType type = output.value->type;
+    type.collation = fold_case(output.value, context)->type.collation;
+    output.value = make_resolved(output.value->node, type, output.value->arguments);
+  }
   QueryDescription description{describe_columns(*tree, context.catalog)};
   for (const TableLock& lock : state.statement.table_locks) {
     description.relation_ids.push_back(lock.table_id);

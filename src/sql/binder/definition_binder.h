@@ -42,12 +42,16 @@ struct ViewQuery {
 // For CREATE VIEW. Takes no locks. Precondition: `query` modifies no data.
 ViewQuery define_view_query(const ast::Query& query, const BindingContext& context);
 
+namespace ast {
+struct CreateTableAs;
+}  // namespace ast
+
 struct QueryDescription {
   std::vector<QueryColumn> columns;
   std::vector<ObjectId> relation_ids;  // The stored tables and views that the query uses.
 };
 
 // For CREATE TABLE AS. Takes no locks.
-QueryDescription describe_query(const ast::Query& query, const BindingContext& context);
+QueryDescription describe_query(const ast::CreateTableAs& statement, const BindingContext& context);
 
 }  // namespace holdfast::sql

@@ -31,10 +31,10 @@ namespace holdfast::sql {
 namespace {
 
 // These two bind `query` while the relations that it names are locked against concurrent DDL.
-QueryDescription describe_locked_query(CatalogEditor& editor, const ast::Query& query) {
+QueryDescription describe_locked_query(CatalogEditor& editor, const ast::CreateTableAs& statement) {
   QueryDescription description;
   editor.bind_under_locks([&](const BindingContext& context) {
-    description = describe_query(query, context);
+    description = describe_query(statement, context);
     for (const ObjectId id : description.relation_ids) {
       lock_table(editor.get_access(), id, LockMode::kAccessShare);
     }
@@ -232,7 +232,7 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
                                              const ast::CreateTableAs& statement) {
   const ast::RelationName name = editor.qualify_new_name(statement.name);
   if (editor.is_creation_skipped(name, statement.if_not_exists)) return std::nullopt;
-  const QueryDescription description = describe_locked_query(editor, *statement.query);
+  const QueryDescription description = describe_locked_query(editor, statement);
   TableDefinition& table = editor.create_table(name, RelationKind::kTable);
   append_query_columns(table, description.columns, statement.column_names);
   table.commit_action = statement.commit_action;
