@@ -17,6 +17,8 @@ The pairs lock those rows, and the origin verifies that they are unchanged. A co
 
 `WHERE id IN (SELECT id ... SKIP LOCKED)` also read the whole table with shared locks, and so waited for the skipped rows. A use of the table whose primary key equals a claimed row's now reads only those rows.
 
+A condition that fails, as by a division by zero, used to fail the statement even in a `CASE` branch that is not taken. The error now follows that pair's candidates, and only a trace that reads so far raises it.
+
 **Still open.** Every matching row is locked if a routine in the condition writes, gives another result the second time or belongs to a cursor, or if a volatile function elsewhere could change which queries run.
 Ignoring a routine's second result would return rows that it has refused, and evaluating it only for the locked rows would lose its writes for the others.
 Any other use of the table takes the shared locks of `SERIALIZABLE`, as on one pair.

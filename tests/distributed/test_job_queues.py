@@ -97,13 +97,27 @@ def test_claim_with_a_volatile_condition_locks_only_its_rows(database):
         assert query_value(observer, FREE_COUNT) == SEAT_COUNT - 1
 
 
-@pytest.mark.xfail(raises=errors.DivisionByZero, reason="the pairs read the candidates in advance")
 def test_claim_in_an_unreached_branch_does_not_run(database):
     with database.open_connection() as connection:
         query = """SELECT CASE WHEN EXISTS (SELECT FROM stations) THEN (
             SELECT seat FROM seats WHERE seat % (SELECT count(*) FROM stations) = 0
             ORDER BY seat LIMIT 1 FOR UPDATE SKIP LOCKED) END"""
         assert connection.execute(query).fetchall() == [(None,)]
+
+
+@pytest.mark.parametrize("order", ["", "ORDER BY seat"], ids=["any", "ordered"])
+@pytest.mark.parametrize("failing_index", [0, 1, 2])
+def test_only_the_claim_of_the_taken_branch_fails_or_locks(database, order, failing_index):
+    claim = f"(SELECT seat FROM seats s WHERE {{}} {order} LIMIT 300 {LOCK})"
+    failing_claim = claim.format(f"1 / (service_id - {database.keys[failing_index]}) < 9")
+    query = f"""SELECT cardinality(CASE WHEN {{}} EXISTS (TABLE stations) THEN ARRAY{failing_claim}
+        ELSE ARRAY{claim.format("seat = 1")} END)"""
+    with database.open_connection() as worker, database.open_connection() as observer:
+        with worker.transaction():
+            assert query_value(worker, query.format("")) == 60
+            assert query_value(observer, FREE_COUNT) == SEAT_COUNT - 60
+        with pytest.raises(errors.DivisionByZero):
+            worker.execute(query.format("NOT"))
 
 
 FUNCTIONS = """

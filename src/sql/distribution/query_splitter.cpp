@@ -516,6 +516,14 @@ std::string encode_fragment_error(const SqlError& error) {
   return bytes;
 }
 
+void skip_fragment_errors(std::string_view& bytes) {
+  for (Value value; bytes.starts_with(kErrorTag);) {
+    bytes.remove_prefix(1);
+    for (std::size_t index = 0; index <= kErrorFields.size(); ++index)
+      read_stored_value(bytes, value);
+  }
+}
+
 std::string encode_fragment_settings(const SettingOverrides& settings) {
   std::string bytes(1, kErrorTag);
   append_stored_value(bytes, Value::from_string(""));

@@ -45,6 +45,9 @@ void select_query_part(BinderState& binder, QueryPart& part);
 // them.
 std::string encode_fragment_error(const SqlError& error);
 
+// Removes the results of encode_fragment_error() from the front of `bytes`.
+void skip_fragment_errors(std::string_view& bytes);
+
 // Returns what precedes the rows of all pairs, so that the statement fails with 0A000 if it starts
 // to read them with other values of `settings`.
 std::string encode_fragment_settings(const SettingOverrides& settings);

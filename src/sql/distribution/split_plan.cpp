@@ -58,10 +58,9 @@ void run_without_keeping_locks(PreparedPlan& plan, std::span<const Value> parame
 }
 
 // The statement may never reach a subquery, so an error of its fragment waits until it does.
-std::string run_conditional_fragment(PreparedPlan& plan, std::span<const Value> parameters,
-                                     ExecutionContext& context, EncodingSink& sink) {
+std::string run_conditional_fragment(absl::FunctionRef<void()> run_fragment, EncodingSink& sink) {
   try {
-    plan.run_step(parameters, {}, context, sink, {});
+    run_fragment();
   } catch (const SqlException& exception) {
     if (!is_data_error(exception) ||
         exception.get_error().sqlstate == sqlstate::kProgramLimitExceeded)
@@ -78,7 +77,9 @@ bool locks_all_candidates(const RowQuotas& quotas) {
 // Calls `visit(row, pair, key)` for each encoded row of the fragment of a Claim.
 void visit_claim_rows(std::string_view bytes, const PreparedPlan& fragment_plan,
                       const auto& visit) {
-  for (Row row(fragment_plan.get_plan().columns->size()); !bytes.empty();) {
+  skip_fragment_errors(bytes);
+  for (Row row(fragment_plan.get_plan().columns->size()); !bytes.empty();
+       skip_fragment_errors(bytes)) {
     const std::string_view start = bytes;
     for (Value& value : row) read_stored_value(bytes, value);
     visit(start.substr(0, start.size() - bytes.size()),
@@ -177,14 +178,18 @@ std::vector<std::string> SplitPlan::run_fragments(std::span<const Value> paramet
   for (std::size_t index = 0; index < fragment_plans.size(); ++index) {
     if (std::ranges::count(follower_indexes, index) > 0) continue;
     const auto claim = std::ranges::find(claim_indexes, index);
-    if (claim == claim_indexes.end() && !merge_plan->get_plan().subqueries.empty()) {
-      rows[index] = run_conditional_fragment(*fragment_plans[index], parameters, context, sink);
-      continue;
-    }
-    if (claim == claim_indexes.end() || locks_all_candidates(quotas)) {
+    const bool keeps_locks = claim == claim_indexes.end() || locks_all_candidates(quotas);
+    const auto run_fragment = [&] {
+      if (!keeps_locks)
+        return run_without_keeping_locks(*fragment_plans[index], parameters, context, sink);
       fragment_plans[index]->run_step(parameters, {}, context, sink, {});
-    } else if (quotas.empty()) {
-      run_without_keeping_locks(*fragment_plans[index], parameters, context, sink);
+    };
+    if (keeps_locks || quotas.empty()) {
+      if (!merge_plan->get_plan().subqueries.empty() && (keeps_locks || traced_merge_plan)) {
+        rows[index] = run_conditional_fragment(run_fragment, sink);
+        continue;
+      }
+      run_fragment();
     } else if (quota != quotas.end()) {
       const auto claim_index = static_cast<std::size_t>(claim - claim_indexes.begin());
       if (traced_merge_plan && !quota->second.keys.contains(claim_index)) continue;
