@@ -44,15 +44,18 @@ def test_statement_fails_if_its_names_change(database, statement, change, pair_i
             connection.execute("DROP SCHEMA early CASCADE")
 
 
-@pytest.mark.xfail(
-    raises=errors.SerializationFailure, reason="the hash covers the routines of indexes"
+@pytest.mark.parametrize(
+    "query",
+    ["SELECT FROM seats", "SELECT negate_seat(seat) FROM seats", "SELECT * FROM negated_seats"],
+    ids=["index_only", "call", "view"],
 )
-def test_query_outlasts_the_build_of_an_index_on_a_function(database):
+def test_query_outlasts_the_build_of_an_index_on_a_function(database, query):
     builder, buyer, blocker, connection = (database.open_connection() for _ in range(4))
     with builder, buyer, blocker, connection:
         builder.execute(
             """CREATE FUNCTION negate_seat(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
-                AS 'BEGIN RETURN -$1; END'"""
+                AS 'BEGIN RETURN -$1; END';
+            CREATE VIEW negated_seats AS SELECT service_id, negate_seat(seat) FROM seats"""
         )
         connection.execute("SET statement_timeout = '40s'")
         builder.execute("SET statement_timeout = '40s'")
@@ -69,9 +72,7 @@ def test_query_outlasts_the_build_of_an_index_on_a_function(database):
         blocker.execute("BEGIN")
         sell_seat(blocker, database.keys[1], "Bob")
         connection.execute(f"SELECT FROM seats WHERE service_id = {database.keys[0]} AND seat = 2")
-        call = start_call(
-            connection.execute, f"SELECT FROM seats WHERE service_id + 0 = {database.keys[1]}"
-        )
+        call = start_call(connection.execute, f"{query} WHERE service_id + 0 = {database.keys[1]}")
         database.wait_for_waiters(1, 1)
         buyer.execute("COMMIT")
         build.result(timeout=20)
@@ -93,3 +94,17 @@ def test_unnamed_query_of_all_pairs_waits_for_a_new_column(database):
         migration.execute("ALTER TABLE seats DROP price")
         assert error is None
         assert len(query.result().description) == 4
+
+
+def test_query_follows_a_commit_that_changes_the_key_of_its_view(database):
+    view = "CREATE OR REPLACE VIEW first_seat AS SELECT * FROM seats WHERE service_id = {} LIMIT 1"
+    with database.open_connection() as migration, database.open_connection() as reader:
+        migration.execute(view.format(database.keys[0]))
+        try:
+            for index in range(1, 150):
+                change = start_call(migration.execute, view.format(database.keys[index % 2]))
+                while not change.done():
+                    assert reader.execute("TABLE first_seat").rowcount == 1
+                change.result()
+        finally:
+            migration.execute("DROP VIEW first_seat")
