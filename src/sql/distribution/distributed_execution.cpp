@@ -192,6 +192,8 @@ std::optional<std::span<const std::string_view>> route_statement(const Statement
   const StatementRoute& route = plan.get_route();
   check_route(route, context);
   if (!distribution.is_origin()) return {};
+  // A definition that is only prepared here may have sent the step, which must not be sent back.
+  if (distribution.is_redirected()) check_snapshot(context);
   if (distribution.is_copy_continued) {
     route_copy_in_turn(context);
     return {};
