@@ -12,6 +12,8 @@ The gateway counts a state of over 1 MiB. Counting smaller ones would make ordin
 
 **Cost.** A state between 48 and 64 MiB used to work, and was refused until [the bound became 63 MiB](session-state-ends-at-48-mib.md).
 
-**What remains.** `set_config`, a routine's `SET` and the parameters of the last portal are not checked. The gateway counts neither states of up to 1 MiB, nor those of pooled sessions, nor the rows that it collects from other pairs.
+`set_config` and a routine's `SET` were not checked at first, and 36 MB of such settings ended the connection in its next transaction. They now fail like `SET`, at about 31 MiB of settings.
+
+**What remains.** The parameters of the last portal are not checked. The gateway counts neither states of up to 1 MiB, nor those of pooled sessions, nor the rows that it collects from other pairs.
 
 **Tests.** `tests/distributed/test_session_state_size.py`.

@@ -67,17 +67,17 @@ def test_statements_of_57_mib_follow_their_connection(database, comment_size):
         assert query_value(connection, "SELECT count(*) FROM seats") > 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="set_config does not check the size of the state")
 def test_connection_outlasts_large_settings_from_set_config(create_database):
     database = create_database(2, spares=0)
     statement = """SELECT count(set_config('app.v' || n, repeat(%s, 60000), false))
-        FROM generate_series(1, 600) n"""
+        FROM generate_series(1, %s) n"""
     with database.open_connection() as connection:
-        with suppress(psycopg.OperationalError):
-            connection.execute(statement, ["x"])
-            # The transaction keeps the settings of its start beside the new ones.
-            connection.execute("BEGIN")
-            connection.execute(statement, ["y"])
+        with pytest.raises(errors.ProgramLimitExceeded, match="can move between pairs"):
+            connection.execute(statement, ["x", 600])
+        connection.execute(statement, ["x", 500])
+        # The transaction keeps the settings of its start beside the new ones.
+        with connection.transaction():
+            connection.execute(statement, ["y", 500])
             for key in 2 * database.keys:
                 connection.execute(f"SELECT FROM seats WHERE service_id = {key}")
-        assert not connection.closed
+        assert query_value(connection, "SHOW app.v500") == "y" * 60000
