@@ -10,4 +10,5 @@
 **Rejected.** Counting every stable routine as a change would keep each policy that calls one out of the fragments. Refusing every change would break routines that cache a value in a setting.
 
 **Still open.** Reads through a routine, a computed name or a built-in function have [a later fix](fragments-read-settings-indirectly.md).
-A statement that joins the claimed rows to their own table by its primary key, or that cannot be traced, still locks up to the inner `LIMIT`.
+A statement that joins the claimed rows to their own table by its primary key, or that cannot be traced, still locks up to the inner `LIMIT`. A trace cannot predict which rows a volatile outer condition accepts in the real run.
+`test_skip_locked_stops_at_an_outer_limit_with_a_volatile_condition` is an expected failure.

@@ -10,4 +10,7 @@
 
 A query with `SKIP LOCKED` and no `LIMIT` uses quotas if it can reject gathered rows. It does not start again when another worker takes a candidate, because in a busy queue it would never finish.
 
+A view with `DISTINCT` or a window got no such copies at first. It now gets those that the planner would move into it on one pair: any for `DISTINCT`, and comparisons of the keys of `DISTINCT ON` and `PARTITION BY`.
+No condition can move below a `LIMIT`, but each pair applies that `LIMIT` itself.
+
 **Test.** `tests/distributed/test_fragments.py`.

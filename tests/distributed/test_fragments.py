@@ -65,6 +65,19 @@ def test_each_pair_filters_the_rows_of_a_view(connection, query, row_count):
     assert connection.execute(query).rowcount == row_count
 
 
+@pytest.mark.parametrize(
+    "outputs, row_count",
+    [("DISTINCT *", 60), ("DISTINCT ON (seat) *", 1), ("*, rank() OVER (PARTITION BY seat)", 60)],
+    ids=["distinct", "distinct_on", "window"],
+)
+def test_each_pair_filters_below_distinct_or_a_window(connection, outputs, row_count):
+    connection.execute(
+        f"""CREATE VIEW wide_seats AS
+            SELECT {outputs} FROM (SELECT *, repeat('x', 300000 + seat) FROM seats) s"""
+    )
+    assert connection.execute("SELECT * FROM wide_seats WHERE seat = 2").rowcount == row_count
+
+
 def test_each_pair_applies_a_policy_before_the_conditions(connection):
     add_policy(connection, "seat <> 3")
     query = "SELECT count(*) FROM seats WHERE 1 / (seat - 3) = 1"
@@ -86,6 +99,19 @@ def test_each_pair_applies_a_policy_before_the_conditions(connection):
         "SELECT * FROM (SELECT seat, count(*) FROM v GROUP BY ROLLUP (1)) s WHERE seat IS NULL",
         "SELECT * FROM (SELECT * FROM v ORDER BY 1, 2 LIMIT 9) s WHERE seat = 2",
         "SELECT * FROM (SELECT *, rank() OVER (ORDER BY seat) FROM v) s WHERE seat = 2",
+        "SELECT * FROM (SELECT *, row_number() OVER (ORDER BY 1, seat, service_id) n FROM v) s"
+        " WHERE n < 4 AND service_id > 1",
+        "SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY seat) n FROM v) s"
+        " WHERE seat = 2 AND service_id < 9 AND n > 50",
+        "SELECT * FROM (SELECT *, sum(seat) OVER (PARTITION BY seat), count(*) OVER () FROM v) s"
+        " WHERE seat = 2",
+        "SELECT * FROM (SELECT seat, rank() OVER (ORDER BY seat) FROM v GROUP BY 1) s"
+        " WHERE seat = 2",
+        "SELECT * FROM (SELECT DISTINCT seat, service_id < 9 low FROM v) s WHERE low AND seat > 1",
+        "SELECT * FROM (SELECT DISTINCT seat FROM v ORDER BY 1 LIMIT 2) s WHERE seat > 1",
+        "SELECT * FROM (SELECT DISTINCT count(*) n FROM v GROUP BY seat) s WHERE n > 1",
+        "SELECT * FROM (SELECT DISTINCT ON (seat) * FROM v ORDER BY 2, 1) s WHERE service_id > 1",
+        "SELECT * FROM (SELECT DISTINCT ON (seat) * FROM v ORDER BY seat, 1) s WHERE seat > 1",
         "SELECT * FROM v ORDER BY twice DESC, 1 LIMIT 3 OFFSET 58",
         "SELECT * FROM v a WHERE NOT EXISTS (SELECT * FROM v WHERE service_id = a.twice * 7)",
         "SELECT * FROM v a, LATERAL (SELECT * FROM v WHERE service_id = a.twice LIMIT 0) b",
@@ -400,3 +426,9 @@ def test_skip_locked_stops_at_an_outer_limit(database, connection, query, row_co
     connection.execute("BEGIN")
     assert connection.execute(query).rowcount == row_count
     assert count_locked_seats(database) == locked_count
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a volatile outer condition cannot be traced")
+def test_skip_locked_stops_at_an_outer_limit_with_a_volatile_condition(database, connection):
+    connection.execute(f"BEGIN; SELECT * FROM ({TEN_SEATS}) claimed WHERE random() < 2 LIMIT 2")
+    assert count_locked_seats(database) == 2

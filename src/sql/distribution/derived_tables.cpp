@@ -69,7 +69,7 @@ void inline_ctes(BinderState& binder) {
 
 void copy_safe_conditions(BoundQuery& query, const std::vector<Slot>& slots,
                           const ExpressionList& conditions) {
-  if (query.has_locking_clause || !query.windows.empty() || !query.distinct_keys.empty()) return;
+  if (query.has_locking_clause) return;
   SlotSet safe_slots;
   for (std::size_t index = 0; index < slots.size(); ++index) {
     if (!can_fail(*query.outputs[index])) safe_slots.insert(slots[index]);
@@ -81,8 +81,11 @@ void copy_safe_conditions(BoundQuery& query, const std::vector<Slot>& slots,
       safe_conditions.push_back(condition);
   }
   ExpressionList remaining_conditions;
-  if (!safe_conditions.empty())
-    query = push_down_conditions(query, slots, safe_conditions, remaining_conditions);
+  if (safe_conditions.empty()) return;
+  // The planner derives a LIMIT from a condition on row_number() itself.
+  ExpressionPtr limit = query.limit;
+  query = push_down_conditions(query, slots, safe_conditions, remaining_conditions);
+  query.limit = std::move(limit);
 }
 
 }  // namespace holdfast::sql
