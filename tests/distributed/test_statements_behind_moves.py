@@ -52,6 +52,34 @@ def test_insert_follows_its_shard_with_its_deferred_trigger(database, connection
         assert query_value(mover, "SELECT count(*) FROM seats") == SEAT_COUNT + 1
 
 
+def test_insert_that_an_outdated_map_has_routed_follows_its_shard(database, connection):
+    key = database.keys[0]
+    with database.open_connection() as mover, database.open_connection() as blocker:
+        mover.execute(
+            f"""CREATE OR REPLACE FUNCTION check_capacity() RETURNS trigger LANGUAGE plpgsql AS $$
+                BEGIN PERFORM FROM seats WHERE service_id = NEW.service_id; RETURN NULL; END $$;
+            CREATE CONSTRAINT TRIGGER capacity AFTER INSERT ON seats INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION check_capacity();
+            CREATE OR REPLACE FUNCTION choose_key() RETURNS int STABLE LANGUAGE plpgsql
+                AS 'BEGIN PERFORM FROM stations; RETURN {key}; END'"""
+        )
+        # The third pair reads its map, and then waits in choose_key() while the shard moves.
+        blocker.execute("BEGIN; INSERT INTO stations VALUES ('Bern')")
+        connection.execute("BEGIN")
+        sell_seat(connection, database.keys[2], "Ada")
+        insertion = start_call(connection.execute, "INSERT INTO seats VALUES (choose_key(), 6)")
+        database.wait_for_waiters(2, 1)
+        mover.execute(format_move(key, 2))
+        blocker.execute("ROLLBACK")
+        try:
+            insertion.result(timeout=30)
+            connection.execute("COMMIT")
+        finally:
+            connection.rollback()
+            mover.execute(format_move(key, 1))
+        assert query_value(mover, "SELECT count(*) FROM seats") == SEAT_COUNT + 1
+
+
 @pytest.mark.parametrize("literal_count", [1, 3000])
 def test_query_with_string_literals_finds_its_row_beside_moves(database, literal_count):
     """Bind analyzes such a statement again. More literals lengthen the time until Execute."""

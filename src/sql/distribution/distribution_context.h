@@ -92,6 +92,10 @@ class DistributionContext final : public IdSource {
   void end_description();
   void become_participant() { role_ = Role::kParticipant; }
   [[nodiscard]] bool is_redirected() const { return is_redirected_; }
+  // Returns whether an earlier map than `map` has routed the step.
+  [[nodiscard]] bool is_route_older(const ShardMap& map) const {
+    return map.version > min_map_version_;
+  }
   // Returns whether `state` is that of throw_signal(). A routine can raise the same codes.
   [[nodiscard]] bool is_signal(SqlState state) const { return state == thrown_signal_; }
   [[nodiscard]] bool has_thrown_signal() const { return thrown_signal_ != SqlState{}; }
@@ -141,7 +145,9 @@ class DistributionContext final : public IdSource {
   // Ends the step with the routing signal `state`, which no exception handler catches.
   [[noreturn]] void throw_signal(SqlState state, std::string message);
   // Unless this is that pair, both throw kWrongPair, and the step starts again there.
-  void require_pair(PairIndex pair) { require_destination({pair}); }
+  void require_pair(PairIndex pair) {
+    require_destination({.pair = pair, .map_version = has_step_map_ ? step_map_->version : 0});
+  }
   void require_owner(ShardNumber shard, const ShardMap& map);
   // Throws kLocksRequired, and the step starts again under two-phase locking.
   [[noreturn]] void require_locks();

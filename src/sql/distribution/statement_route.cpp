@@ -330,7 +330,8 @@ std::optional<ShardList> require_key_owner(const StatementRoute& route, const St
     const Value key = route.inserted_key ? evaluator.evaluate_key(inserted_key) : Value();
     if (!key.is_null()) {
       const ShardNumber shard = hash_shard_key(key);
-      if (!distribution.is_redirected()) distribution.require_owner(shard, map);
+      if (!distribution.is_redirected() || distribution.is_route_older(map))
+        distribution.require_owner(shard, map);
       // If the shard is leaving, the statement follows it, so that its triggers fire there.
       if (map.get_owner(shard) == distribution.get_own_pair()) shards->push_back(shard);
     } else if (route.writes_copied_table && !distribution.is_redirected()) {
