@@ -137,3 +137,13 @@ def test_parameters_of_a_table_creation_and_of_type_void(empty_servers, statemen
     )
     empty_servers.compare_statement("SELECT * FROM copied ORDER BY 1", EXACT_ORDER)
     assert not empty_servers.differences, "\n".join(empty_servers.differences)
+
+
+def test_view_that_casts_a_domain_to_its_base_type_uses_the_index(server_uris):
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute("CREATE DOMAIN cast_code AS varchar(8)")
+        connection.execute("CREATE TABLE cast_codes (id int PRIMARY KEY, code cast_code)")
+        connection.execute("CREATE INDEX cast_codes_index ON cast_codes (code)")
+        connection.execute("CREATE VIEW cast_texts AS SELECT code::varchar(8) FROM cast_codes")
+        query = "EXPLAIN SELECT * FROM cast_texts WHERE code = 'a'"
+        assert "cast_codes_index" in str(connection.execute(query).fetchall())

@@ -89,6 +89,11 @@ class NodeLowering {
         value = build_cast(state_, value, {value->type_id, *modifier});
       return bind_domain_checks(state_, node.domain_id, std::move(value));
     }
+    // The cast of a column from a domain to its base type must not hide it from an index.
+    if (const ResolvedExpression& argument = *expression_.arguments[0];
+        argument.has_node<resolved::Column>() && argument.type.id == expression_.type.id &&
+        argument.type.modifier == expression_.type.modifier)
+      return lower_argument(0);
     return build_cast(state_, lower_argument(0), {expression_.type.id, expression_.type.modifier},
                       node);
   }
