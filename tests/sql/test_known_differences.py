@@ -37,7 +37,7 @@ CASES = {
     "collation_of_a_simple_case": (COLLATIONS, "SELECT upper(label) FROM labels"),
     "unread_json_surrogate": (r"""SELECT '"\ud800"'::json ->> 0""",),
     "assigned_subquery_of_the_domain": (UNVALIDATED, "UPDATE tickets SET number = (TABLE tickets)"),
-    "domain_operator_with_any": (OPERATOR, "SELECT 'A'::code = ANY (ARRAY['a'::code])"),
+    "domain_operator_with_any": (OPERATOR, "SELECT 'A'::code = ANY ('{a}')"),
     "domain_operator_with_using": (OPERATOR, CODES, "SELECT FROM codes JOIN codes y USING (a)"),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
     "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),

@@ -88,7 +88,7 @@ def test_unimplemented_expression_is_reported_as_such(server_uris, statement):
             connection.execute(statement)
 
 
-@pytest.mark.parametrize("array", ["'{a}'", "ARRAY['a'::code]"])
+@pytest.mark.parametrize("array", ["'{a}'", "ARRAY(SELECT 'a'::code)"])
 def test_array_comparison_does_not_ignore_an_operator_on_a_domain(server_uris, array):
     with psycopg.connect(server_uris[1]) as connection:
         connection.execute(

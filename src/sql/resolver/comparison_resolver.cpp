@@ -167,6 +167,12 @@ ResolvedPtr extract_in_list_array(ResolverState& state, TypeId operand_type,
   return make_resolved(resolved::ArrayConstructor{}, type, std::move(values));
 }
 
+ResolvedPtr replace_domain(const ResolvedPtr& value, ObjectId domain_id) {
+  ValueType type = value->type;
+  type.domain_id = domain_id;
+  return make_resolved(value->node, type, value->arguments, value->location);
+}
+
 // Returns the values of an IN list if an operator on a domain applies to any, else nothing.
 // `array` is the result of extract_in_list_array(), and `elements` are the other values.
 ResolvedList list_domain_operands(const ResolverState& state, std::string_view name,
@@ -177,10 +183,8 @@ ResolvedList list_domain_operands(const ResolverState& state, std::string_view n
   };
   // The elements of `array` keep their domain only if all of them and `operand` have it.
   const auto convert_element = [&](const ResolvedPtr& value) {
-    ValueType type = value->type;
-    type.domain_id =
-        array->type.domain_id == operand->type.domain_id ? array->type.domain_id : kNoObject;
-    return make_resolved(value->node, type, value->arguments, value->location);
+    const ObjectId domain_id = operand->type.domain_id;
+    return replace_domain(value, array->type.domain_id == domain_id ? domain_id : kNoObject);
   };
   if ((array == nullptr || !has_operator(convert_element(array->arguments[0]))) &&
       std::ranges::none_of(elements, has_operator))
@@ -192,11 +196,10 @@ ResolvedList list_domain_operands(const ResolverState& state, std::string_view n
   return values;
 }
 
-// Resolves an IN list to one comparison for each of `values`, from list_domain_operands().
-ResolvedPtr compare_with_each_value(ResolverState& state, const ast::InList& node,
-                                    const ResolvedPtr& operand, const ResolvedList& values,
-                                    ast::Location location) {
-  const std::string_view name = node.is_negated ? "<>" : "=";
+// Returns the comparison of `operand` with each of `values`, for an operator on a domain.
+ResolvedList compare_with_each_value(ResolverState& state, std::string_view name,
+                                     const ResolvedPtr& operand, const ResolvedList& values,
+                                     ast::Location location) {
   const bool can_repeat = values.size() == 1 || is_repeatable(*operand, state.context.catalog);
   ResolvedList tests;
   for (const ResolvedPtr& value : values) {
@@ -207,7 +210,7 @@ ResolvedPtr compare_with_each_value(ResolverState& state, const ast::InList& nod
     tests.push_back(call != nullptr ? call
                                     : compare_rows(state, name, {operand}, {value}, location));
   }
-  return make_boolean_operation(node.is_negated ? kAnd : kOr, tests, location);
+  return tests;
 }
 
 // Returns the arguments of an ANY or ALL subquery.
@@ -403,7 +406,9 @@ ResolvedPtr resolve_in_list(NameScope& scope, const ast::InList& node, ast::Loca
     const ResolvedPtr array = extract_in_list_array(state, operand[0]->type.id, elements);
     if (const ResolvedList values = list_domain_operands(state, name, operand[0], array, elements);
         !values.empty())
-      return compare_with_each_value(state, node, operand[0], values, location);
+      return make_boolean_operation(
+          node.is_negated ? kAnd : kOr,
+          compare_with_each_value(state, name, operand[0], values, location), location);
     if (elements.size() + (array != nullptr ? 1 : 0) > 1) shared_operands.share_operands(operand);
     if (array != nullptr) {
       tests.push_back(
@@ -425,8 +430,16 @@ ResolvedPtr resolve_array_comparison(NameScope& scope, const ast::ArrayCompariso
   ValueType element_type{.domain_id = array->type.element_domain_id};
   element_type.id =
       is_array_type(array->type.id) ? get_element_type(array->type.id) : array->type.id;
-  reject_domain_operator(scope.state, node.operator_name,
-                         {left, make_resolved(resolved::Constant{}, element_type)}, location);
+  const ResolvedList operands = {left, make_resolved(resolved::Constant{}, element_type)};
+  if (array->has_node<resolved::ArrayConstructor>() && !array->arguments.empty() &&
+      find_domain_operator(scope.state, {.name = node.operator_name}, operands)) {
+    ResolvedList values = array->arguments;
+    for (ResolvedPtr& value : values) value = replace_domain(value, element_type.domain_id);
+    return make_boolean_operation(
+        node.is_all ? kAnd : kOr,
+        compare_with_each_value(scope.state, node.operator_name, left, values, location), location);
+  }
+  reject_domain_operator(scope.state, node.operator_name, operands, location);
   return make_array_comparison(scope.state, node.operator_name, node.is_all, left, array, location);
 }
 

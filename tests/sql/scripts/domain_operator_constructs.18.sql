@@ -31,3 +31,9 @@ CREATE FUNCTION is_first(value anyelement) RETURNS bool LANGUAGE plpgsql AS $$BE
 SELECT is_first('A'::code), is_first('A'::text)
 CREATE FUNCTION is_first_text(value code) RETURNS bool LANGUAGE plpgsql AS $$BEGIN CASE value::text WHEN 'a' THEN RETURN true; ELSE RETURN false; END CASE; END$$
 SELECT is_first_text('A')
+-- So do ANY and ALL of an array constructor.
+SELECT a = ANY (ARRAY[b, 'x'::code]), a = ALL (ARRAY[b, a]), a <> ALL (ARRAY[b, NULL::code]), 'A' = ANY (ARRAY[a]) FROM codes ORDER BY id
+SELECT a = ANY (ARRAY[b, plain]), a = ANY (ARRAY['a']), a = ANY (ARRAY[b]::text[]), name = ANY (ARRAY['a', plain]), name = ALL (ARRAY[a, plain]) FROM codes ORDER BY id
+CREATE MATERIALIZED VIEW quantified AS SELECT id, a = ANY (ARRAY[b, 'c'::code]) AS is_listed, a = ANY (ARRAY[b, plain]) AS is_mixed FROM codes
+REFRESH MATERIALIZED VIEW quantified
+SELECT * FROM quantified ORDER BY id
