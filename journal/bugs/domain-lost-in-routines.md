@@ -24,5 +24,6 @@ A replaced view now keeps a base type whenever its stored query, resolved again,
 **Remaining.** Queries do not use such an earlier index, because its routine can give another result for the base type. Resolving the index again at its rebuild was rejected: that changes which rows a unique
 index admits, and each pair of a distributed database would change the definition at its own time. Replacing an earlier view still gets 42P16 if the domain is in a column definition list, of which it has stored no trace.
 A call in a definition from before these fixes keeps the base type. An array of a domain is no type of its own, so a column cannot have it, nor can `anyelement` stand for it.
+No fix of that was built: a column would need a new stored field, and new calls with an `anyelement` array would stop matching stored indexes.
 
 **Test.** `polymorphic_domains.18.sql` and `element_domains.18.sql` in `tests/sql/scripts`, and `tests/compatibility/test_released_definitions.py`.
