@@ -18,6 +18,9 @@ class LedgerCompactor {
   void compact_periodically();
   // Returns those of `entries` for which no other participant can ask any more.
   std::vector<LedgerEntry> select_complete_entries(std::vector<LedgerEntry> entries);
+  // Likewise for entries of abandoned coordinators, which only the remaining pairs can tell.
+  std::vector<LedgerEntry> select_unprepared_entries(std::vector<LedgerEntry> entries,
+                                                     const ShardMap& map);
 
   TransactionManager& transactions_;
   const sql::Membership& membership_;
