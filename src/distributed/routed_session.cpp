@@ -391,7 +391,9 @@ void RoutedSession::handle_call_reply(BranchSession& branch, ReplyStatus status,
   if (call_->mode == CallMode::kCheckBeforeReply && status == ReplyStatus::kSessionEnded)
     return report_end(make_unsent_request_payload(payload));
   // The held reply claims a commit that the participants may have rolled back.
-  if (call_->mode == CallMode::kDecisionBeforeReply && status != ReplyStatus::kSessionEnded) {
+  const bool is_decision = call_->mode == CallMode::kDecisionBeforeReply ||
+                           call_->mode == CallMode::kNotificationBeforeReply;
+  if (is_decision && status != ReplyStatus::kSessionEnded) {
     if (const auto refusal = find_decision_refusal(payload)) return report_end(*refusal);
   }
   const PairIndex pair = branch.get_pair();

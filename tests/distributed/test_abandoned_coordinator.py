@@ -1,14 +1,19 @@
 """An abandonment rolls back no COMMIT that may have succeeded, unless the administrator agrees."""
 
+import signal
+import time
+
 import pytest
-from blocked_commit import create_scans
+from blocked_commit import create_scans, start_blocked_commit
 from distributed_database import fetch_owners, sell_seat
+from holdfast_tools.cluster import wait_until
 from node_tools import kill_nodes
 from postgres_tools import query_value, start_call
 from psycopg import errors
 from recovery_tools import run_nodes
 
 ABANDONMENT = "SELECT holdfast_abandon_pair(3)"
+PREPARED_COUNT_QUERY = "SELECT count(*) FROM pg_prepared_xacts"
 
 
 def start_blocked_sale(database, participant_index, connection, blocker):
@@ -70,3 +75,74 @@ def test_abandonment_waits_for_the_decision_of_a_running_coordinator(create_data
     abandonment.result(timeout=60)
     assert isinstance(commit.exception(timeout=60), errors.QueryCanceled)
     assert fetch_owners(administrator, [database.keys[1]]) == [None]
+
+
+def test_evidence_of_a_commit_outlasts_the_other_participant(create_database):
+    database = create_database(3, spares=0)
+    cluster = database.cluster
+    create_scans(database)
+    connection, blocker = database.open_connection(), database.open_connection()
+    second_nodes, coordinator_nodes = (cluster.fetch_pair(index).nodes for index in (1, 2))
+    commit = start_blocked_commit(database, connection, blocker)
+    kill_nodes(cluster, second_nodes)
+    blocker.execute("COMMIT")
+    commit.result(timeout=60)
+    kill_nodes(cluster, coordinator_nodes)
+    with run_nodes(cluster, second_nodes):
+        assert database.query_pair(1, PREPARED_COUNT_QUERY) == 1
+        administrator = open_administrator_connection(database)
+        administrator.execute("SET holdfast.roll_back_in_doubt = on")
+        administrator.execute(ABANDONMENT)
+    time.sleep(12)  # The first pair compacts its ledger every 10 s.
+    with run_nodes(cluster, second_nodes):
+        wait_until(lambda: database.query_pair(1, PREPARED_COUNT_QUERY) == 0)
+        assert fetch_owners(database.open_connection(), database.keys[:2]) == ["Ada", "Ada"]
+
+
+def lose_coordinator(database, participant_index, statement):
+    """Leave a transaction in doubt that has run `statement` on one of its participants."""
+    cluster, connection = database.cluster, database.open_connection()
+    connection.execute("BEGIN")
+    sell_seat(connection, database.keys[participant_index], "Ada")
+    connection.execute(statement)
+    sell_seat(connection, database.keys[2], "Ada")
+    primary = cluster.find_node("primary", 2)
+    kill_nodes(cluster, [cluster.find_node("standby", 2)])  # The decision waits for a standby.
+    start_call(connection.execute, "COMMIT")
+    wait_until(lambda: all(database.query_pair(index, PREPARED_COUNT_QUERY) for index in (0, 1)))
+    primary.send_signal(signal.SIGKILL)
+
+
+@pytest.mark.parametrize(
+    "participant_index, statement",
+    [
+        (0, "INSERT INTO stations VALUES ('KGX')"),
+        (1, "SELECT count(*) FROM seats WHERE owner = 'Bob'"),
+    ],
+)
+def test_branch_of_all_pairs_does_not_block_the_abandonment(
+    create_database, participant_index, statement
+):
+    database = create_database(3, spares=0)
+    lose_coordinator(database, participant_index, statement)
+    administrator = open_administrator_connection(database)
+    administrator.execute("SET holdfast.roll_back_in_doubt = on; SET lock_timeout = '10s'")
+    administrator.execute(ABANDONMENT)
+    assert fetch_owners(administrator, database.keys[:2]) == [None, None]
+
+
+@pytest.mark.parametrize(
+    "statement", ["SELECT create_distributed_table('refunds', 'id')", "CREATE SEQUENCE numbers"]
+)
+def test_branch_that_changes_the_catalog_is_named(create_database, statement):
+    database = create_database(3, spares=0)
+    database.open_connection().execute("CREATE TABLE refunds (id int PRIMARY KEY)")
+    lose_coordinator(database, 0, statement)
+    administrator = open_administrator_connection(database)
+    administrator.execute("SET holdfast.roll_back_in_doubt = on; SET lock_timeout = '10s'")
+    name = database.query_pair(0, "SELECT gid FROM pg_prepared_xacts")
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match=name):
+        administrator.execute(ABANDONMENT)
+    for pair_index in 0, 1:
+        database.open_pair_connection(pair_index).execute(f"ROLLBACK PREPARED '{name}'")
+    administrator.execute(ABANDONMENT)

@@ -193,6 +193,12 @@ void publish_shard_map(ShardMap map, ExecutionContext& context) {
 }
 
 void run_operation(const MapReplacement& replacement, ExecutionContext& context) {
+  if (is_comparison_disabled(context)) {
+    for (const PairIndex pair : context.distribution->read_map(context)->list_active_pairs()) {
+      if (replacement.map.has_state(pair, PairState::kRemoved))
+        lock_for_absent_removal(pair, context);
+    }
+  }
   const ShardMap map = lock_shard_map(context);
   // After a forced promotion, either pair may have the rows of moves that its map lacks. A joining
   // pair may have no map yet.
@@ -204,10 +210,6 @@ void run_operation(const MapReplacement& replacement, ExecutionContext& context)
                                to_integer(context.distribution->get_own_pair()) + 1, map.version,
                                replacement.map.version - 1),
          .hint = "Call holdfast_repair_pair() first for each pair that has lost commits."});
-  }
-  for (const PairIndex pair : map.list_active_pairs()) {
-    if (replacement.map.has_state(pair, PairState::kRemoved) && is_comparison_disabled(context))
-      wait_for_decisions(pair, context);
   }
   replace_shard_map(replacement.map, context);
 }

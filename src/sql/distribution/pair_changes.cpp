@@ -1,5 +1,6 @@
 #include "sql/distribution/pair_changes.h"
 
+#include <absl/functional/function_ref.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -104,15 +105,84 @@ void publish_removal(PairIndex pair, ExecutionContext& context) {
   publish_shard_map(std::move(map), context);
 }
 
+bool holds_lock(SessionId holder_id, std::string_view key, const ExecutionContext& context) {
+  context.access.assert_write_thread();
+  const LockRequest request{kShardLockSpace, LockMode::kAccessExclusive, LockScope::kTransaction,
+                            LockTarget::make_key(key)};
+  return context.access.get_manager().locks.get_state().find_conflicting_holders(
+      SessionId{}, request, [&](SessionId session_id) { return session_id == holder_id; });
+}
+
+// Gets the session id that holds the writes and locks of a prepared branch.
+using BranchFilter = absl::FunctionRef<bool(SessionId holder_id)>;
+
+// Returns the branches of `coordinator` that are prepared here and selected, in ascending order.
+std::vector<std::string> list_branch_names(PairIndex coordinator, BranchFilter is_selected,
+                                           const ExecutionContext& context) {
+  context.access.assert_write_thread();
+  const TransactionManager& manager = context.access.get_manager();
+  std::vector<std::string> names;
+  for (const CommitReference& reference : list_prepared_branches(manager)) {
+    std::string name = reference.format_name();
+    const PreparedTransaction* branch =
+        manager.versions.get_prepared_transactions().find_by_global_id(name);
+    if (reference.coordinator == coordinator && branch != nullptr && is_selected(branch->holder_id))
+      names.push_back(std::move(name));
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+// Ignores the branches that prepare later, because the coordinator's gate holds their commits.
+void wait_for_decisions(PairIndex coordinator, BranchFilter is_selected, std::string hint,
+                        ExecutionContext& context) {
+  constexpr Duration kInterval = std::chrono::milliseconds(100);
+  std::vector<std::string> names = list_branch_names(coordinator, is_selected, context);
+  for (Duration wait_time{}; !names.empty() && wait_time < kDecisionTimeout;
+       wait_time += kInterval) {
+    context.access.sleep_for(kInterval);
+    const std::vector<std::string> prepared_names =
+        list_branch_names(coordinator, is_selected, context);
+    std::erase_if(names, [&](const std::string& name) {
+      return !std::ranges::binary_search(prepared_names, name);
+    });
+  }
+  if (names.empty()) return;
+  throw SqlException(
+      {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+       .message = fmt::format("cannot remove pair {}: it has coordinated commits that are in doubt",
+                              to_integer(coordinator) + 1),
+       .detail = fmt::format("Pair {} has {} in pg_prepared_xacts, such as '{}'. Their COMMIT may "
+                             "have succeeded.",
+                             to_integer(context.distribution->get_own_pair()) + 1, names.size(),
+                             names.front()),
+       .hint = std::move(hint)});
+}
+
+// The removal locks the shard map and reads the catalog, so it cannot precede the end of a branch
+// that changes either.
+void wait_for_catalog_decisions(PairIndex coordinator, ExecutionContext& context) {
+  const auto changes_catalog = [&](SessionId holder_id) {
+    context.access.assert_write_thread();
+    return holds_lock(holder_id, kShardMapLockKey, context) ||
+           context.access.get_manager().versions.has_written_system_tree(holder_id, kCatalogTree);
+  };
+  wait_for_decisions(
+      coordinator, changes_catalog,
+      "They change definitions or the shard map. Start the pair, so that it decides them. If it is "
+      "lost, run COMMIT PREPARED on each pair that lists one if its COMMIT has succeeded or "
+      "another pair has its "
+      "changes, and otherwise ROLLBACK PREPARED.",
+      context);
+}
+
 // For a pair that has no session any more, as after a forced promotion that has lost its addition.
 void remove_absent_pair(PairIndex pair, ShardMap map, ExecutionContext& context) {
-  wait_for_decisions(pair, context);
-  run_operation(PairListLock{}, context);
+  lock_for_absent_removal(pair, context);
   map.pairs[to_integer(pair)].state = PairState::kRemoved;
   ++map.version;
   for (const PairIndex other_pair : map.list_active_pairs()) {
     if (other_pair == context.distribution->get_own_pair()) continue;
-    context.distribution->add_operation(other_pair, PairListLock{});
     context.distribution->add_operation(other_pair, MapReplacement{map});
   }
   replace_shard_map(map, context);
@@ -177,6 +247,7 @@ void remove_empty_pair(PairIndex pair, ExecutionContext& context) {
 
 void abandon_pair(PairIndex pair, ExecutionContext& context) {
   context.distribution->require_pair(kFirstPair);
+  wait_for_catalog_decisions(pair, context);
   ShardMap map = lock_shard_map(context);
   if (map.has_state(pair, PairState::kRemoved)) return;
   if (pair == kFirstPair || !map.has_state(pair, PairState::kActive) ||
@@ -193,39 +264,29 @@ void abandon_pair(PairIndex pair, ExecutionContext& context) {
   remove_absent_pair(pair, std::move(map), context);
 }
 
-void wait_for_decisions(PairIndex coordinator, ExecutionContext& context) {
-  if (context.session.get_setting(kInDoubtRollbackSetting) == "on") return;
-  context.access.assert_write_thread();
-  const TransactionManager& manager = context.access.get_manager();
-  // The coordinator's gate holds the commits of the branches that prepare later.
-  std::vector<std::string> names;
-  for (const CommitReference& reference : list_prepared_branches(manager)) {
-    if (reference.coordinator == coordinator) names.push_back(reference.format_name());
+void lock_for_absent_removal(PairIndex coordinator, ExecutionContext& context) {
+  wait_for_catalog_decisions(coordinator, context);
+  if (context.session.get_setting(kInDoubtRollbackSetting) != "on") {
+    const auto has_writes = [&](SessionId holder_id) {
+      context.access.assert_write_thread();
+      return context.access.get_manager().versions.get_table().find_transaction(holder_id) !=
+             nullptr;
+    };
+    wait_for_decisions(
+        coordinator, has_writes,
+        fmt::format("Start the pair, so that it decides them. If it is lost, run COMMIT PREPARED "
+                    "on each pair for those that have succeeded, and SET {} = on.",
+                    kInDoubtRollbackSetting),
+        context);
   }
-  const auto has_no_undecided_write = [&](const std::string& name) {
-    const PreparedTransaction* branch =
-        manager.versions.get_prepared_transactions().find_by_global_id(name);
-    return branch == nullptr ||
-           manager.versions.get_table().find_transaction(branch->holder_id) == nullptr;
+  lock_shard_map(context);
+  // Such a branch ends only after the removal. Any other holder of the lock has sent work to
+  // `coordinator`, and cannot commit writes without its vote.
+  const auto holds_pair_list = [&](SessionId holder_id) {
+    return holds_lock(holder_id, kPairListLockKey, context);
   };
-  constexpr Duration kInterval = std::chrono::milliseconds(100);
-  for (Duration wait_time{};; wait_time += kInterval) {
-    std::erase_if(names, has_no_undecided_write);
-    if (names.empty()) return;
-    if (wait_time >= kDecisionTimeout) break;
-    context.access.sleep_for(kInterval);
-  }
-  throw SqlException(
-      {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
-       .message = fmt::format("cannot remove pair {}: it has coordinated commits that are in doubt",
-                              to_integer(coordinator) + 1),
-       .detail = fmt::format("Pair {} has {} in pg_prepared_xacts, such as '{}'. Their COMMIT may "
-                             "have succeeded.",
-                             to_integer(context.distribution->get_own_pair()) + 1, names.size(),
-                             names.front()),
-       .hint = fmt::format("Start the pair, so that it decides them. If it is lost, run COMMIT "
-                           "PREPARED on each pair for those that have succeeded, and SET {} = on.",
-                           kInDoubtRollbackSetting)});
+  if (list_branch_names(coordinator, holds_pair_list, context).empty())
+    run_operation(PairListLock{}, context);
 }
 
 std::vector<PairIndex> list_pending_abandonments(const LockState& locks) {

@@ -23,8 +23,8 @@ void remove_empty_pair(PairIndex pair, ExecutionContext& context);
 void abandon_pair(PairIndex pair, ExecutionContext& context);
 // Precedes the removal of `coordinator` without its help, on each remaining pair. Waits until its
 // branches that are prepared here have ended, and throws 55000 after a timeout: their COMMIT may
-// have succeeded, and the removal would roll them back.
-void wait_for_decisions(PairIndex coordinator, ExecutionContext& context);
+// have succeeded, and the removal would roll them back. Then locks the map and the list of pairs.
+void lock_for_absent_removal(PairIndex coordinator, ExecutionContext& context);
 // Returns the pairs that open transactions of the first pair are abandoning. Never suspends.
 std::vector<PairIndex> list_pending_abandonments(const LockState& locks);
 // For an abandoned pair. Stores `map`, which no longer has it. Transactions that use its shards
