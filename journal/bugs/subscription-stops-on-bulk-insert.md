@@ -13,7 +13,10 @@ A join changes its rows in any order, so a batch ends at a repeated key. The ord
 
 **Third fix.** Only the routines that a kind of change calls keep it from sharing a statement, and of those neither an `IMMUTABLE` one nor, for an insert, a volatile `BEFORE` trigger. An INSERT keeps the order of its rows, and such a trigger sees the earlier ones.
 
-**What remains.** An update or a delete that fires a trigger or finds its row without a key, and an insert with an `AFTER` trigger or another routine, still take a statement for each row. A join would reorder the triggers, and `AFTER` triggers would see later rows.
+**Fourth fix.** A table needs no local key for that, unless the replica identity is `FULL`. The publisher's key still tells the changes of a batch apart, and the subquery that refuses several matches runs for each of them.
+Under `FULL`, two changes can match the same rows although their bytes differ, so a join could lose one. That search also scans the table for each change, whatever its indexes are, because its outer condition is only `ctid`: 6 ms at 60,000 rows.
+
+**What remains.** An update or a delete that fires a trigger or finds its row by a full identity without a key, and an insert with an `AFTER` trigger or another routine, still take a statement for each row. A join would reorder the triggers, and `AFTER` triggers would see later rows.
 Reusing one write set for several statements would hide their rows from each other, and merging finished ones needs several ids for one write set, also in checkpoints. Neither was built.
 
 **Test.** `test_bulk_insert_fits_the_transaction_memory`, and `tests/logical/test_subscription_limits.py`.

@@ -249,8 +249,11 @@ bool ChangeTranslator::can_batch(const RowChange& change) const {
                                   : change.kind == RowChange::Kind::kUpdate ? kUpdate
                                                                             : kDelete;
   if ((table_.batchable_events & to_integer(event)) == 0) return false;
+  // Without a local key, a search fails for several rows. A full identity need not be unique.
+  const bool finds_one_row =
+      has_unique_search_ || (!relation_.has_full_identity && !search_indexes_.empty());
   return change.kind == RowChange::Kind::kInsert ||
-         (has_unique_search_ && std::ranges::none_of(local_indexes_, [&](std::size_t index) {
+         (finds_one_row && std::ranges::none_of(local_indexes_, [&](std::size_t index) {
             return table_.columns[index].plain_type_name.empty();
           }));
 }

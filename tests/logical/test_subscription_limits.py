@@ -5,6 +5,8 @@ from holdfast_tools.cluster import wait_until
 from postgres_tools import query_column, query_value
 from subscription_link import LAST_ERROR, Link
 
+REMOVE_KEY = "ALTER TABLE items DROP CONSTRAINT items_pkey; CREATE INDEX ON items (id)"
+
 
 def check_applied(link, condition):
     """Wait until a row of `items` meets `condition`, or the worker reports an error."""
@@ -37,8 +39,9 @@ def test_bulk_write_fits_the_transaction_memory(small_link, statement):
     small_link.check_tables("items")
 
 
+@pytest.mark.parametrize("has_local_key", [True, False])
 @pytest.mark.parametrize("options", ["disable_on_error", "binary"])
-def test_bulk_writes_have_the_result_of_their_order(link, options):
+def test_bulk_writes_have_the_result_of_their_order(link, options, has_local_key):
     link.execute_on_both(
         """CREATE DOMAIN code AS varchar(4) NOT NULL;
            CREATE TYPE class AS ENUM ('first', 'second');
@@ -49,6 +52,8 @@ def test_bulk_writes_have_the_result_of_their_order(link, options):
            SELECT id, 'a', 'b ', 'first', '101', '{1.5}', '{}', id
            FROM generate_series(1, 3000) id"""
     )
+    if not has_local_key:
+        link.subscriber.execute(REMOVE_KEY)
     link.subscribe_to_all(f"WITH (copy_data = false, {options})")
     for statement in [
         "UPDATE items SET code = 'c  ', class = 'second', bits = '011', fares = NULL, plan = '[ ]'",
@@ -126,17 +131,22 @@ def test_bulk_update_beside_routines_fits_the_memory(small_link, timing_and_even
     check_applied(small_link, "state = 1")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="each row is a statement, which keeps memory")
+BY_ROW = pytest.mark.xfail(
+    raises=AssertionError, reason="each row is a statement, which keeps memory"
+)
+ADD_VOLATILE_CHECK = """
+    CREATE FUNCTION is_valid(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
+    ALTER TABLE items ADD CHECK (is_valid(state))"""
+
+
 @pytest.mark.parametrize(
     "statement",
     [
-        "ALTER TABLE items DROP CONSTRAINT items_pkey; CREATE INDEX ON items (id)",
-        """CREATE FUNCTION is_valid(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
-           ALTER TABLE items ADD CHECK (is_valid(state))""",
+        pytest.param(REMOVE_KEY, id="no_key"),
+        pytest.param(ADD_VOLATILE_CHECK, id="volatile_routine", marks=BY_ROW),
     ],
-    ids=["no_key", "volatile_routine"],
 )
-def test_bulk_update_that_is_applied_by_row_fits_the_memory(small_link, statement):
+def test_bulk_update_of_an_altered_table_fits_the_memory(small_link, statement):
     small_link.execute_on_both(
         """CREATE TABLE items (id int PRIMARY KEY, state int);
            INSERT INTO items SELECT generate_series(1, 60000), 0"""
@@ -189,3 +199,24 @@ def test_domain_of_a_cast_in_a_check_sees_the_earlier_rows(link):
     link.subscribe_to_all()
     link.publisher.execute("INSERT INTO items SELECT generate_series(1, 1100)")
     check_applied(link, "id = 1100")
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True])
+@pytest.mark.parametrize("statement", ["UPDATE items SET state = 1", "DELETE FROM items"])
+def test_bulk_write_without_a_local_key_refuses_several_matches(link, statement, is_partitioned):
+    link.publisher.execute("CREATE TABLE items (id int PRIMARY KEY, state int)")
+    definition = "CREATE TABLE items (id int, state int, source int DEFAULT 0)"
+    if is_partitioned:
+        definition += """ PARTITION BY LIST (source);
+            CREATE TABLE own_items PARTITION OF items FOR VALUES IN (0);
+            CREATE TABLE other_items PARTITION OF items DEFAULT"""
+    link.subscriber.execute(f"{definition}; CREATE INDEX ON items (id)")
+    link.execute_on_both("INSERT INTO items SELECT generate_series(1, 3000), 0")
+    link.subscriber.execute("INSERT INTO items VALUES (2000, 0, 1), (-1, 0, 1)")
+    link.subscribe_to_all("WITH (copy_data = false)")
+    link.publisher.execute(statement)
+    assert "more than one row" in wait_until(lambda: query_value(link.subscriber, LAST_ERROR))
+    unchanged_ids = "SELECT id FROM items WHERE state = 0"
+    assert len(query_column(link.subscriber, unchanged_ids)) == 3002
+    link.subscriber.execute("DELETE FROM items WHERE id = 2000 AND source = 1")
+    wait_until(lambda: query_column(link.subscriber, unchanged_ids) == [-1])
