@@ -6,9 +6,10 @@
 
 **Cause.** The fragments run first, and only constant arguments of `current_setting` in the statement itself counted as their reads.
 
-**Fix.** A condition also stays out of the fragments if one of its routines has the name that another stable routine passes to `set_config`, or if its built-in functions read that setting. This gives one pair's answer.
+**Fix.** A condition also stays out of the fragments if one of its routines has the name that another stable routine passes to `set_config`, or if its built-in functions read that setting. The latter also holds for a volatile routine, which used to get 0A000. This gives one pair's answer.
 
 For the remaining cases, each pair records the names that `current_setting` reads in its fragments. Their values precede the gathered rows, and the merge compares them when it starts to read those. A difference gives 0A000.
+The settings that the fragments' built-in functions may read, such as the time zone and the role, are added for a cursor or a statement with a routine.
 A name that only some pairs have changed is omitted, so a routine may still cache a value in a setting.
 
 | option | verdict |
@@ -20,6 +21,6 @@ A name that only some pairs have changed is omitted, so a routine may still cach
 
 **Cost.** The origin copies the gathered rows once more if a fragment has read a setting.
 
-**Still open.** Those cursors get 0A000 where one pair answers. A built-in function, such as a cast that reads the time zone, keeps the old value in such a cursor, and after a `STABLE` routine's indirect change.
+**Still open.** Those cursors get 0A000 where one pair answers. A built-in function within a routine of a fragment, such as a cast that reads the time zone, is not recorded, and keeps the old value.
 
 **Tests.** `test_condition_reads_the_setting_of_a_stable_routine`, `test_condition_reads_the_time_zone_of_a_stable_routine`, `test_indirect_change_by_a_stable_routine_is_refused`, `test_cursor_never_filters_by_an_outdated_setting`.

@@ -1,4 +1,4 @@
-"""Expected failures: release 0.3.0 accepted these statements, and they are refused now."""
+"""Release 0.3.0 accepted these statements. Those that are refused now are expected failures."""
 
 import pytest
 from distributed_database import SEAT_COUNT
@@ -51,7 +51,6 @@ def test_cursor_follows_a_setting_that_is_its_key(connection):
     assert query_column(connection, "FETCH own") == [second_key]
 
 
-@expect_refusal("the pairs have read the former time zone")
 def test_query_of_all_pairs_follows_the_time_zone_that_its_routine_sets(connection):
     connection.execute(
         """SET timezone = 'UTC'; CREATE FUNCTION set_zone(text) RETURNS text LANGUAGE plpgsql

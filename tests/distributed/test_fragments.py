@@ -319,7 +319,7 @@ def test_held_cursor_keeps_the_rows_of_a_local_setting(connection, first_count):
     assert query_column(connection, "FETCH ALL FROM numbers") == [1] * (60 - first_count)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only reads by current_setting are recorded")
+@pytest.mark.xfail(raises=errors.FeatureNotSupported, reason="the fragments run at the DECLARE")
 def test_sorted_cursor_filters_by_the_time_zone_of_its_first_fetch(connection):
     time = "timestamptz '2020-01-01 20:00+00' + seat * interval '1 s'"
     connection.execute(
@@ -328,6 +328,29 @@ def test_sorted_cursor_filters_by_the_time_zone_of_its_first_fetch(connection):
         SET timezone = 'Asia/Tokyo'"""
     )
     assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
+
+
+@pytest.mark.parametrize("change", ["SET timezone = 'Asia/Tokyo'", "SET ROLE viewer"])
+def test_cursor_is_refused_only_after_a_change_that_its_functions_read(connection, change):
+    connection.execute(
+        f"""SET timezone = 'UTC'; BEGIN; DECLARE numbers CURSOR FOR
+            SELECT seat FROM seats WHERE seat = length(current_user) % 5 + 1 ORDER BY service_id;
+        {change}"""
+    )
+    if "ROLE" in change:
+        with pytest.raises(errors.FeatureNotSupported, match="changing a setting"):
+            connection.execute("FETCH ALL FROM numbers")
+    else:
+        assert connection.execute("FETCH ALL FROM numbers").rowcount == 60
+
+
+def test_held_cursor_keeps_the_rows_of_a_local_time_zone(connection):
+    connection.execute(
+        f"""SET timezone = 'UTC'; BEGIN; SET LOCAL timezone = 'Asia/Tokyo'; SET LOCAL ROLE viewer;
+        DECLARE numbers CURSOR WITH HOLD FOR SELECT {LATEST_DAY},
+            (SELECT count(*) FROM seats WHERE seat < length(current_user)); COMMIT"""
+    )
+    assert connection.execute("FETCH ALL FROM numbers").fetchall() == [(2, SEAT_COUNT)]
 
 
 def create_stable_functions(connection):
@@ -360,6 +383,12 @@ def test_condition_reads_the_time_zone_of_a_stable_routine(connection):
     query = """SELECT choose_zone(), (SELECT max(extract(day FROM
         timestamptz '2020-01-01 20:00+00' + seat * interval '1 s')) FROM seats)"""
     assert connection.execute(query).fetchall() == [("Asia/Tokyo", 2)]
+    connection.execute(
+        """CREATE FUNCTION delegate_zone() RETURNS text STABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN choose_zone(); END $$"""
+    )
+    with pytest.raises(errors.FeatureNotSupported, match="changing a setting"):
+        connection.execute(query.replace("choose_zone", "delegate_zone"))
 
 
 @pytest.mark.parametrize("is_cursor", [False, True], ids=["query", "cursor"])
@@ -432,3 +461,17 @@ def test_skip_locked_stops_at_an_outer_limit(database, connection, query, row_co
 def test_skip_locked_stops_at_an_outer_limit_with_a_volatile_condition(database, connection):
     connection.execute(f"BEGIN; SELECT * FROM ({TEN_SEATS}) claimed WHERE random() < 2 LIMIT 2")
     assert count_locked_seats(database) == 2
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a routine's implicit reads are not recorded")
+def test_routine_of_a_cursor_reads_the_time_zone_of_its_first_fetch(connection):
+    connection.execute(
+        """CREATE FUNCTION get_day(timestamptz) RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN extract(day FROM $1); END'"""
+    )
+    connection.execute(
+        """SET timezone = 'UTC'; BEGIN; DECLARE numbers CURSOR FOR
+            SELECT seat FROM seats WHERE seat = get_day('2020-01-01 20:00+00');
+        SET timezone = 'Asia/Tokyo'"""
+    )
+    assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60

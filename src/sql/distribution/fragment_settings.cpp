@@ -112,9 +112,10 @@ SettingChanges::SettingChanges(BoundStatement& statement, const CatalogReadSet& 
   for (const auto& [key, value] : read_set.get_entries()) {
     if (get_key_kind(key) != CatalogKeyKind::kRoutine || !value) continue;
     auto routine = decode_catalog_entry<RoutineDefinition>(*value);
-    if (routine.volatility != Volatility::kStable) continue;
     absl::AsciiStrToLower(&routine.body);
     SettingNames set_names = list_set_names(routine.body);
+    routine_set_names_.insert(set_names.begin(), set_names.end());
+    if (routine.volatility != Volatility::kStable) continue;
     stable_routines_.push_back({encode_callee(routine.id, Collation::kDefault).get_integer(),
                                 std::move(routine.body), std::move(set_names)});
   }
@@ -139,8 +140,11 @@ void SettingChanges::visit_calls(const Expression& expression) {
 bool SettingChanges::may_affect_query(BoundQuery& query) const {
   if (!may_change_setting_ && stable_routines_.empty()) return false;
   const SettingReads reads = find_setting_reads(query);
-  if (may_change_setting_)
-    return reads.may_read_any || (sets_builtin_setting_ && !reads.names.empty());
+  if (may_change_setting_) {
+    return reads.may_read_any || std::ranges::any_of(reads.names, [this](const std::string& name) {
+             return sets_builtin_setting_ || routine_set_names_.contains(name);
+           });
+  }
   const auto is_read_indirectly = [&](const std::string& name) {
     return reads.names.contains(name) ||
            std::ranges::any_of(stable_routines_, [&](const StableRoutine& reader) {
@@ -169,7 +173,7 @@ bool may_read_settings(BoundQuery& query) {
   return reads.may_read_any || !reads.names.empty();
 }
 
-bool may_call_current_setting(BoundQuery& query) { return find_setting_reads(query).may_read_any; }
+SettingNames list_implicit_settings(BoundQuery& query) { return find_setting_reads(query).names; }
 
 SettingOverrides read_setting_values(const SettingNames& names, const ExecutionContext& context) {
   SettingOverrides settings;

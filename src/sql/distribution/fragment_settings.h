@@ -41,6 +41,7 @@ class SettingChanges {
 
   bool may_change_setting_ = false;
   bool sets_builtin_setting_ = false;  // By a call of set_config in the statement itself.
+  SettingNames routine_set_names_;     // The literals that any of its routines passes to that.
   // A stable routine rarely changes a setting. It keeps a query out of the fragments only if its
   // body has set_config and a name that the query or one of its routines reads. Other names that
   // the query passes to current_setting are watched.
@@ -50,8 +51,8 @@ class SettingChanges {
 // Ignores the subqueries of `query`.
 [[nodiscard]] bool may_read_settings(BoundQuery& query);
 
-// Likewise, but only for current_setting and routines.
-[[nodiscard]] bool may_call_current_setting(BoundQuery& query);
+// Returns the settings that its built-in functions other than current_setting may read.
+[[nodiscard]] SettingNames list_implicit_settings(BoundQuery& query);
 
 // Returns the present values of `names`. That of an unknown setting is empty.
 SettingOverrides read_setting_values(const SettingNames& names, const ExecutionContext& context);

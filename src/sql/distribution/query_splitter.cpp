@@ -460,13 +460,14 @@ class QuerySplitter {
     name_columns(fragment);
     bool needs_check = false;
     const auto collect_settings = [&](BoundQuery& query, const KeyFacts&) {
-      needs_check |= may_call_current_setting(query);
-      part_.reads_settings |= may_read_settings(query);
+      needs_check |= may_read_settings(query);
+      part_.implicit_setting_names.merge(list_implicit_settings(query));
       setting_changes_.collect_watched_settings(query, part_.setting_names);
     };
     KeyFactWalker(statement_, binder_.context.execution.access,
                   {[](const TableRelation&, const KeyFacts&) {}, collect_settings})
         .walk_query(fragment, {});
+    part_.reads_settings |= needs_check;
     ExpressionPtr rows = make_literal_reference(binder_, fragments_.size(), TypeId::kBytea);
     if (needs_check) rows = build_call(binder_, get_check_function(), TypeId::kBytea, {rows});
     fragments_.push_back(std::make_shared<BoundQuery>(std::move(fragment)));

@@ -35,6 +35,7 @@ struct QueryPart {
   bool claims_all_rows = false;   // No LIMIT applies, so no other row can replace a lost candidate.
   bool reads_settings = false;    // The result of a fragment may depend on one.
   SettingNames setting_names;     // For watch_fragment_settings().
+  SettingNames implicit_setting_names;  // See list_implicit_settings().
 };
 
 // Replaces the statement's query with `part`. Equal catalogs give equal parts. Precondition: the

@@ -254,6 +254,7 @@ std::shared_ptr<const SplitPlan> get_split_plan(const StatementData& statement,
   plan.claims_all_rows = part.claims_all_rows;
   plan.reads_settings = part.reads_settings;
   plan.setting_names = part.setting_names;
+  plan.implicit_setting_names = part.implicit_setting_names;
   plan.claim_indexes = part.claim_indexes;
   plan.follower_indexes = part.follower_indexes;
   if (!plan.claim_indexes.empty()) {

@@ -46,6 +46,7 @@ struct SplitPlan {
   bool claims_all_rows = false;
   bool reads_settings = false;
   SettingNames setting_names;
+  SettingNames implicit_setting_names;
   std::vector<std::size_t> claim_indexes;
   std::vector<std::size_t> follower_indexes;
 
