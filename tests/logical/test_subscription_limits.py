@@ -220,3 +220,27 @@ def test_bulk_write_without_a_local_key_refuses_several_matches(link, statement,
     assert len(query_column(link.subscriber, unchanged_ids)) == 3002
     link.subscriber.execute("DELETE FROM items WHERE id = 2000 AND source = 1")
     wait_until(lambda: query_column(link.subscriber, unchanged_ids) == [-1])
+
+
+@pytest.mark.parametrize(
+    "column_type, value",
+    [
+        ("hop", "ROW(id)::hop"),
+        ("hop[]", "ARRAY[ROW(id)::hop]"),
+        ("route", "ROW(ARRAY[ROW(id)::hop])::route"),
+        ("last_hop", "ROW(id)::hop"),
+    ],
+)
+def test_domain_in_a_nested_value_sees_the_earlier_rows(link, column_type, value):
+    schema = f"""CREATE TYPE hop AS (id next_id); CREATE DOMAIN last_hop AS hop;
+        CREATE TABLE route (hops hop[]); ALTER TABLE items ADD value {column_type}"""
+    link.execute_on_both("CREATE TABLE items (id int PRIMARY KEY)")
+    link.publisher.execute(f"CREATE DOMAIN next_id AS int; {schema}")
+    link.subscriber.execute(
+        f"""CREATE FUNCTION has_previous_row(int) RETURNS bool STABLE LANGUAGE sql
+                AS 'SELECT $1 IS NULL OR $1 = 1 OR $1 - 1 IN (SELECT id FROM public.items)';
+            CREATE DOMAIN next_id AS int CHECK (has_previous_row(VALUE)); {schema}"""
+    )
+    link.subscribe_to_all()
+    link.publisher.execute(f"INSERT INTO items SELECT id, {value} FROM generate_series(1, 1100) id")
+    check_applied(link, "id = 1100")

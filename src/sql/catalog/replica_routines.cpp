@@ -1,6 +1,7 @@
 #include "sql/catalog/replica_routines.h"
 
 #include <set>
+#include <vector>
 
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/routines.h"
@@ -21,19 +22,22 @@ struct RoutineCall {
 
 using CallVisitor = absl::FunctionRef<void(const RoutineCall&)>;
 
+// Adds the domain of `column`, and the relation that defines its row type or that of its elements.
+void add_type_ids(const ColumnDefinition& column, std::vector<ObjectId>& type_ids) {
+  if (column.domain_id != kNoObject) type_ids.push_back(column.domain_id);
+  if (!column.is_dropped && has_row_elements(column.type_id))
+    type_ids.push_back(get_definition_id(column.type_id));
+}
+
 // `table` may also be a domain. Skips `visited_ids`, because a domain's check may cast to itself.
 void visit_calls(const TableDefinition& table, CatalogReader& catalog,
                  std::set<ObjectId>& visited_ids, CallVisitor visit) {
   if (!visited_ids.insert(table.id).second) return;
-  const auto visit_domain = [&](ObjectId id) {
-    const TablePtr relation = catalog.find_table(id);
-    if (relation && relation->kind == RelationKind::kDomain)
-      visit_calls(*relation, catalog, visited_ids, visit);
-  };
+  std::vector<ObjectId> type_ids;
   const auto visit_expression = [&](const StoredExpression& expression, std::uint8_t events) {
     const TreeDependencies dependencies = collect_dependencies(expression, table.id);
     for (const ObjectId id : dependencies.routine_ids) visit({id, events});
-    for (const ObjectId id : dependencies.relation_ids) visit_domain(id);
+    for (const ObjectId id : dependencies.relation_ids) type_ids.push_back(id);
   };
   for (const TriggerDefinition& trigger : table.triggers) {
     if (!is_trigger_enabled(trigger.state, ReplicationRole::kSubscription)) continue;
@@ -46,7 +50,19 @@ void visit_calls(const TableDefinition& table, CatalogReader& catalog,
     visit_expression(check.expression, kInsert | kUpdate);
   for (const ColumnDefinition& column : table.columns) {
     visit_expression(column.default_expression, kInsert | (column.is_generated() ? kUpdate : 0));
-    if (column.domain_id != kNoObject) visit_domain(column.domain_id);
+    add_type_ids(column, type_ids);
+  }
+  // Of a row type, only the domains of the fields apply.
+  for (std::set<ObjectId> visited_type_ids; !type_ids.empty();) {
+    const ObjectId id = type_ids.back();
+    type_ids.pop_back();
+    const TablePtr relation = visited_type_ids.insert(id).second ? catalog.find_table(id) : nullptr;
+    if (!relation) continue;
+    if (relation->kind == RelationKind::kDomain) {
+      visit_calls(*relation, catalog, visited_ids, visit);
+    } else {
+      for (const ColumnDefinition& field : relation->columns) add_type_ids(field, type_ids);
+    }
   }
 }
 
