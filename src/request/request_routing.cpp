@@ -321,7 +321,11 @@ void RequestRunner::finish_calls() {
   if (std::optional<StatementCompletion> completion = std::exchange(routing.completion, {})) {
     // A new primary lacks it.
     if (!session_.latest_statement) session_.latest_statement = binder_.intern_placeholder();
-    complete_statement(completion->command_tag, completion->row_count);
+    if (!completion->command_tag.empty())
+      return complete_statement(completion->command_tag, completion->row_count);
+    postgres::append_message(session_.reply.get_output(), postgres::BackendType::kPortalSuspended);
+    note_statement_end(completion->row_count.value_or(0));
+    advance_to_next_command();
   }
 }
 
