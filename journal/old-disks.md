@@ -76,7 +76,7 @@ The primary now starts a *generation* every 2 s. Both members sync its number in
 | Two or more higher, while a voter is absent | That voter may be the only witness. An independent tester (a model) found this row missing. | Waits for it or a confirmation |
 | Any other | The other voters stopped with the members, or later. | Automatic |
 
-A primary's orderly exit skips the check, because its record names the last commit.
+A primary's orderly exit skips the check, [unless the members and the absent voters are a majority](bugs/stopped-member-snapshots.md).
 
 | option | outcome |
 |---|---|

@@ -274,17 +274,20 @@ std::optional<Remain> check_other_data_nodes(const Observation& observation) {
 
 // For a recovery after the primary and `standby_name` have rebooted, whose disks have `generation`.
 // Two members commit without a witness, so their disks count as current only if another voter has
-// synced as recently as they have. After a member's orderly exit, no commit has followed the
-// record.
+// synced as recently as they have. After a member's orderly exit, commits need a successor of the
+// record, which a voter that answers knows unless the members and the absent ones are a majority.
 std::optional<Remain> check_generation(const Observation& observation,
                                        const DiskGeneration& generation,
                                        const std::string& standby_name) {
   const Configuration& record = observation.self.configuration;
   const auto entry = observation.generation_witnesses.find(standby_name);
-  if (observation.is_recovery_confirmed || record.primary.resources == ExclusiveResources{} ||
-      entry == observation.generation_witnesses.end())
+  if (observation.is_recovery_confirmed || entry == observation.generation_witnesses.end())
     return std::nullopt;
   const GenerationWitnesses& witnesses = entry->second;
+  const auto vote_count = std::ranges::count_if(record.voters, &Voter::has_vote);
+  if (record.primary.resources == ExclusiveResources{} &&
+      std::cmp_less_equal(2 * (2 + witnesses.unheard_count), vote_count))
+    return std::nullopt;
   const std::uint64_t number = generation.get_number(record.epoch);
   if (number < witnesses.number) {
     return wait_for_operator(

@@ -12,7 +12,7 @@ import psycopg
 import pytest
 from holdfast_tools.cluster import Node, find_serving_process, run_holdfast, wait_until
 from holdfast_tools.ports import HOST, reserve_ports
-from node_tools import kill_nodes, start_without_waiting, wait_until_settled
+from node_tools import fetch_role, kill_nodes, start_without_waiting, wait_until_settled
 from recovery_tools import (
     commit_sale,
     erase_records,
@@ -324,6 +324,39 @@ def test_only_member_on_an_old_disk_does_not_forget_an_admission(create_cluster,
     with start_without_waiting(cluster):
         cause = "old disks" if is_snapshot_first else "no other voter ran"
         status = wait_for_activity(members[0], cause, "serving", "mirroring")
+        assert status["needs_operator"], status["activity"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="every disk is as after a move to other machines"
+)
+def test_snapshots_of_members_that_stopped_in_turn_need_a_confirmation(create_cluster):
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(progress_interval="60m")
+    primary, standby = members = [cluster.find_node(role) for role in ("primary", "standby")]
+    arbiter, *other_arbiters = cluster.list_arbiters()
+    kill_nodes(cluster, other_arbiters)
+    run_command(cluster, "pool", "remove", *(node.name for node in other_arbiters))
+    wait_until(lambda: len(primary.fetch_status()["voters"]) == 3)
+    commit_sale(cluster, 1)
+    power_off(cluster, [arbiter])
+    time.sleep(3)
+    for node in standby, primary:
+        node.send_signal(signal.SIGTERM)
+        wait_until(lambda: fetch_role(cluster, node) == "down")
+        shutil.copytree(node.data_directory, f"{node.data_directory}.snapshot")
+        time.sleep(1)
+    take_etcd_snapshot(cluster)
+    with run_nodes(cluster, members):
+        commit_sale(cluster, 2)
+        cluster.kill_gateway()
+    for node in members:
+        shutil.rmtree(get_continuity_directory(cluster, node))
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        status = wait_for_activity(primary, "no other voter ran", "serving", "mirroring")
         assert status["needs_operator"], status["activity"]
 
 

@@ -92,6 +92,41 @@ TEST_P(OnlyMemberSnapshotTest, OldDiskNeedsNoConfirmationIfTheOtherDataNodeHasNo
   commit_sale(2);
 }
 
+// Both members stop in order, at the same time.
+class StoppedMemberSnapshotTest : public OnlyMemberSnapshotTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(OnlyMemberSnapshotTest::SetUp());
+    admit_standby_and_commit();
+    run_monitored(seconds(3));
+  }
+
+  void stop_members() {
+    for (SimulatedNode* member : {primary, standby}) member->start_shutdown();
+    run_monitored(seconds(10));
+  }
+};
+
+TEST_P(StoppedMemberSnapshotTest, WaitsIfTheArbiterStoppedBeforeTheMembers) {
+  spare->cut_power();
+  run_monitored(seconds(5));
+  stop_members();
+  take_snapshots();
+  primary->start_process();
+  standby->start_process();
+  commit_sale(3);
+  restore_snapshots();
+  cluster.start_nodes();
+  expect_wait_for_operator("no other voter ran", OperatorAction::kConfirmRecovery);
+}
+
+TEST_P(StoppedMemberSnapshotTest, RebootNeedsNoConfirmationIfTheArbiterOutlivedTheMembers) {
+  stop_members();
+  cut_all_power();
+  cluster.start_nodes();
+  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+}
+
 class FiveVoterSnapshotTest : public OnlyMemberSnapshotTest {
  protected:
   FiveVoterSnapshotTest() : OnlyMemberSnapshotTest(5) {}
@@ -122,6 +157,7 @@ TEST_P(FiveVoterSnapshotTest, OldDisksNeedNoConfirmationIfEveryArbiterAnswers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OnlyMemberSnapshotTest, ::testing::Range<std::uint64_t>(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, StoppedMemberSnapshotTest, ::testing::Range<std::uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, FiveVoterSnapshotTest, ::testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace
