@@ -6,6 +6,10 @@
 
 **Cause**, by reading. The command ends when etcd has the name, and a gateway learns it from a watch. The command does not know a fleet's gateways, so it cannot wait for them.
 
-**Fix.** `cluster start --database` had the same race, and now waits until its gateways' caches have the name. Every test that creates a database passes that wait, but none forces the race.
+**Fix.** `cluster start --database` had the same race, and waits until its gateways' caches have the name.
 
-**Still open** for `database create`. The gateway could read etcd before it refuses a name, but then each misspelled login would cost a read. The tests now wait for the name, in `wait_for_database`. `test_login_waits_for_a_gateway_that_is_behind` shows the bug, and is expected to fail.
+A gateway refuses an unknown name only after a read of etcd that began later than the login, or after 10 s. It reads every 250 ms anyway, so a misspelled name costs etcd nothing.
+
+**Cost.** Such a login fails about 0.3 s later, and 10 s later while etcd is down. A gateway that has not reached etcd since its start refuses at once.
+
+**Test.** `test_login_waits_for_a_gateway_that_is_behind`.

@@ -77,10 +77,12 @@ void keep_directory(SharedGatewayState& state, const DirectoryChange& change) {
 }
 
 // Each check tries each endpoint once, so that a start without etcd is prompt.
-DirectoryWatcher::DirectoryWatcher(const GatewayOptions& options,
-                                   std::function<void(DirectoryChange)> on_change)
+DirectoryWatcher::DirectoryWatcher(
+    const GatewayOptions& options, std::function<void(DirectoryChange)> on_change,
+    std::function<void(std::chrono::steady_clock::time_point)> on_fetch)
     : options_(options),
       on_change_(std::move(on_change)),
+      on_fetch_(std::move(on_fetch)),
       fleet_(options.etcd, Duration::zero()),
       kept_directory_(read_kept_directory(options.shared_state)),
       directory_(kept_directory_.value_or(options.cached_directory.value_or(FleetDirectory{}))) {}
@@ -89,12 +91,14 @@ Duration DirectoryWatcher::check_directory() {
   // The connections of the former serving process must not wait for etcd.
   if (std::exchange(kept_directory_, std::nullopt)) announce_routes();
   try {
+    const auto start_time = std::chrono::steady_clock::now();
     if (fetched_directory_ != fleet_.fetch_directory()) {
       fetched_directory_ = fleet_.get_directory();
       directory_ = merge_directories(directory_, fleet_.get_directory());
       announce_routes();
       is_cache_outdated_ = options_.store_directory && !directory_.pairs.empty();
     }
+    on_fetch_(start_time);
     if (is_cache_outdated_) update_cache();
     // A watch can fall silent, and commands rely on the interval. An unchanged head is 100 bytes.
     constexpr Duration kMinFetchInterval = std::chrono::milliseconds(50);

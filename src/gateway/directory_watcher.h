@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <optional>
 
@@ -27,8 +28,10 @@ class DirectoryWatcher {
  public:
   // `on_change` is called on that thread: first with the directory of the former serving process,
   // or else that in etcd, or else the cached one, and then after each change. `options` must
-  // outlive the watcher.
-  DirectoryWatcher(const GatewayOptions& options, std::function<void(DirectoryChange)> on_change);
+  // outlive the watcher. `on_fetch` follows each successful read of etcd and its `on_change`, with
+  // the time at which that read began.
+  DirectoryWatcher(const GatewayOptions& options, std::function<void(DirectoryChange)> on_change,
+                   std::function<void(std::chrono::steady_clock::time_point)> on_fetch);
   ~DirectoryWatcher() { fleet_.get_etcd().cancel_calls(); }
 
  private:
@@ -39,6 +42,7 @@ class DirectoryWatcher {
 
   const GatewayOptions& options_;
   std::function<void(DirectoryChange)> on_change_;
+  std::function<void(std::chrono::steady_clock::time_point)> on_fetch_;
   FleetClient fleet_;
   std::optional<FleetDirectory> kept_directory_;
   FleetDirectory directory_;  // See merge_directories().

@@ -88,6 +88,10 @@ class GatewayThread {
     });
   }
 
+  void set_directory_time(std::chrono::steady_clock::time_point time) {
+    loop_.post_callback([this, time] { worker_.set_directory_time(time); });
+  }
+
   void serve_descriptor(FileDescriptor descriptor) {
     ++posted_descriptor_count_;
     loop_.post_callback([this, shared = std::make_shared<FileDescriptor>(std::move(descriptor))] {
@@ -179,9 +183,16 @@ class Gateway {
   }
 
   void run_until_stopped() {
-    const DirectoryWatcher watcher(options_, [this](DirectoryChange change) {
-      loop_.post_callback([this, change = std::move(change)] { apply_change(change); });
-    });
+    const DirectoryWatcher watcher(
+        options_,
+        [this](DirectoryChange change) {
+          loop_.post_callback([this, change = std::move(change)] { apply_change(change); });
+        },
+        [this](std::chrono::steady_clock::time_point time) {
+          loop_.post_callback([this, time] {
+            for (GatewayThread& thread : threads_) thread.set_directory_time(time);
+          });
+        });
     loop_.run_until_stopped();
   }
 

@@ -31,6 +31,10 @@ class GatewayWorker {
   void leave_drained_pairs(const DatabaseRoutes& databases);
   // Ends the pair's connections, and forgets it, because its name may pass to another pair.
   void remove_pair(const std::string& name);
+  // See LoginTargets::directory_time.
+  void set_directory_time(std::chrono::steady_clock::time_point time) {
+    targets_.directory_time = time;
+  }
   void serve_socket(std::unique_ptr<TcpSocket> socket);
   // Lets sessions outlive the process, and takes over `inherited`. Call after update_pairs().
   void start_journals(JournalContext& context, const InheritedConnections& inherited);

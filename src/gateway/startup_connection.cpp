@@ -22,6 +22,9 @@ using postgres::AuthenticationStep;
 // A client may try GSSAPI and then TLS.
 constexpr int kMaxEncryptionRequestCount = 2;
 constexpr Duration kCancelTimeout = std::chrono::seconds(5);
+// How long a login with an unknown database name waits for a read of the fleet directory.
+constexpr Duration kDirectoryTimeout = std::chrono::seconds(10);
+constexpr Duration kDirectoryCheckInterval = std::chrono::milliseconds(20);
 // A sender that closes its socket within this time does not wait, whereas a later one has given up.
 constexpr Duration kMaxPromptClosureTime = std::chrono::milliseconds(500);
 // Starts a ClientHello. No startup packet is long enough to start with it.
@@ -273,6 +276,30 @@ void StartupConnection::start_exchange(std::string_view body) {
                     fmt::format("invalid SASL mechanism: expected {}", scram::kMechanismName));
   }
   exchange_.emplace(response.data);
+  exchange_start_time_ = std::chrono::steady_clock::now();
+  request_salt();
+}
+
+bool StartupConnection::awaits_directory() const {
+  return !targets_.databases.contains(database_name_) && !targets_.pairs.contains(database_name_) &&
+         targets_.directory_time && *targets_.directory_time < exchange_start_time_ &&
+         std::chrono::steady_clock::now() < exchange_start_time_ + kDirectoryTimeout;
+}
+
+void StartupConnection::request_salt() {
+  if (awaits_directory()) {
+    if (!directory_timer_) {
+      directory_timer_.emplace(targets_.loop, [this] {
+        try {
+          request_salt();
+        } catch (const SqlException& exception) {
+          fail_connection(exception.get_error());
+        }
+        process_events();
+      });
+    }
+    return directory_timer_->start_after(kDirectoryCheckInterval);
+  }
   select_pair();
   calls_.push_back(
       {client_, client_->request_salt(user_, [this](const auto* answer) { handle_salt(answer); })});

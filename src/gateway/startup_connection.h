@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <optional>
 #include <string>
@@ -21,6 +22,8 @@ struct LoginTargets {
   CancelRegistry& cancels;
   PairClients pairs;
   std::map<std::string, DatabaseClient> databases;  // Those that span pairs.
+  // The two maps have every name that etcd had at this time. Absent until etcd has answered.
+  std::optional<std::chrono::steady_clock::time_point> directory_time;
 };
 
 struct StartupOptions {
@@ -75,6 +78,10 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   void send_cancel(const postgres::BackendKeyData& key, const std::vector<PairClient*>& clients,
                    const std::function<void()>& on_unknown_key);
   void start_exchange(std::string_view body);
+  // Returns whether the database name is unknown, and a read of etcd may still find it.
+  [[nodiscard]] bool awaits_directory() const;
+  // Waits while awaits_directory(). Throws 3D000 if the name stays unknown.
+  void request_salt();
   void handle_salt(const EngineMessageView* answer);
   // Returns the messages of `payload` that are for the application, with its own cancel key.
   std::string prepare_database_login(const std::string& payload);
@@ -90,6 +97,8 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   std::optional<std::string> client_host_;  // From the StartupMessage on.
   std::string user_;
   std::string database_name_;
+  std::chrono::steady_clock::time_point exchange_start_time_;
+  std::optional<Timer> directory_timer_;
   StartupParameters parameters_;
   std::optional<scram::ServerExchange> exchange_;
   std::optional<ClientSession> session_;

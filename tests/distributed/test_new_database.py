@@ -6,7 +6,6 @@ from contextlib import contextmanager
 from threading import Timer
 
 import psycopg
-import pytest
 from holdfast_tools.cluster import find_serving_process, run_holdfast
 
 
@@ -19,7 +18,6 @@ def pause_process(process_id):
         os.kill(process_id, signal.SIGCONT)
 
 
-@pytest.mark.xfail(raises=psycopg.OperationalError, reason="the login uses an outdated directory")
 def test_login_waits_for_a_gateway_that_is_behind(create_cluster):
     cluster = create_cluster(spares=0, buffer_pool="64MB")
     status = cluster.fetch_status()
