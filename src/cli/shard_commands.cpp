@@ -101,8 +101,10 @@ class ShardAdministrator {
   }
 
   void drain_pair() {
-    if (const std::vector<PairIndex> pairs = find_departed_pair(); !pairs.empty())
-      return finish_removal(pairs);
+    if (const Departure departure = find_departure(); !departure.pairs.empty()) {
+      finish_removal(departure.pairs);
+      return departure.is_confirmed ? report_departure() : report_silent_pair();
+    }
     const PairIndex pair = find_named_pair();
     const ShardMap map = fetch_map();
     if (map.list_active_pairs() == std::vector{pair})
@@ -124,20 +126,36 @@ class ShardAdministrator {
                           sql::kComparisonSetting, is_absent ? "off" : "on",
                           sql::kInDoubtRollbackSetting, to_integer(pair) + 1));
     finish_removal({pair});
+    report_departure();
   }
 
  private:
+  struct Departure {
+    std::vector<PairIndex> pairs;
+    bool is_confirmed = false;  // The named pair itself has reported its removal.
+  };
+
+  void report_departure() const {
+    fmt::print("{} has left the database, and can be deleted\n", options_.pair_name);
+  }
+
+  void report_silent_pair() const {
+    fmt::print(
+        "{} is no part of the database, and does not answer; delete it only if you know that it "
+        "was removed from this database, because it may have other data\n",
+        options_.pair_name);
+  }
+
   // The directory keeps the pair from being deleted for as long as a branch may ask it.
   void finish_removal(const std::vector<PairIndex>& pairs) {
     for (const PairIndex pair : pairs) wait_for_branches_of(pair);
     publish_pairs(get_entry().pair_ids);
     std::this_thread::sleep_for(2 * DatabaseClient::kMaintenanceInterval);
-    fmt::print("{} has left the database, and can be deleted\n", options_.pair_name);
   }
 
   // Returns the index that the named pair had, if the directory already lists it as removed. For a
   // pair that is down, as after holdfast_abandon_pair(), it returns those of all removed pairs.
-  std::vector<PairIndex> find_departed_pair() {
+  Departure find_departure() {
     const auto& pairs = fleet_.get_directory().pairs;
     const auto entry = std::ranges::find_if(
         pairs, [&](const auto& pair) { return pair.second.name == options_.pair_name; });
@@ -150,9 +168,10 @@ class ShardAdministrator {
       const auto pair = static_cast<PairIndex>(index);
       if (index < ids.size() && ids[index] == PairId{} &&
           fetch_shard_map(session).has_state(pair, PairState::kRemoved))
-        return {pair};
+        return {.pairs = {pair}, .is_confirmed = true};
     } catch (const AdminSqlError& error) {
-      if (error.sqlstate == sqlstate::kCannotConnectNow.code) return list_removed_pairs();
+      if (error.sqlstate == sqlstate::kCannotConnectNow.code)
+        return {.pairs = list_removed_pairs()};
       if (error.sqlstate != sqlstate::kObjectNotInPrerequisiteState.code) throw;
     }
     return {};

@@ -10,6 +10,7 @@ from archive_tools import Archive
 from distributed_database import SCHEMA, SEAT_COUNT, fetch_owners, make_cluster_options, sell_seat
 from forced_promotion import lose_pair_commits
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, run_holdfast, wait_until
+from node_tools import kill_nodes
 from postgres_tools import query_value
 from psycopg import errors
 from recovery_tools import run_command, wait_for_database
@@ -308,3 +309,11 @@ def test_pairs_of_different_times_are_refused_without_a_commit_across_pairs(
     fleet = create_cluster(pairs=2, spares=0, buffer_pool="64MB", backups=paths)
     create = ["create", "--restored", "--pairs", "pair1", "pair2"]
     change_database(fleet, *create, expected_error="were restored to different times.")
+
+
+def test_drain_does_not_advise_deleting_an_unrelated_pair_that_is_down(growing_cluster):
+    cluster = growing_cluster
+    assert "can be deleted" in change_database(cluster, "drain-pair", "--pair=pair2")
+    kill_nodes(cluster, cluster.fetch_pair(2).nodes)
+    output = change_database(cluster, "drain-pair", "--pair=pair3")
+    assert "can be deleted" not in output and "may have other data" in output
