@@ -22,6 +22,8 @@ of the values so far, and by at least 4,096, so `nextval` rarely waits. It waits
 Carrying each connection's `currval` to its other pairs was rejected: it misses a value that another connection of a pool stores.
 
 **Still open.** A pair that returns values while it reaches no other, and is then promoted, leaves the last two cases. If all pairs lose a bound, they repeat only values that no row has.
+`test_last_value_is_beyond_the_values_of_an_isolated_pair` shows the first, and is expected to fail. No surviving disk has anything that bounds those values, so no change was tried:
+either `nextval` fails at its bound while the other pairs are down, or each such promotion gives up the rest of the sequence's range.
 
 **Cost.** Each promotion halves one pair's share and wastes another's. A statement that draws a value in an open transaction takes one log sync longer.
 A promotion also skips up to 4,096 values, or an eighth of those so far.

@@ -7,9 +7,10 @@ import time
 import pytest
 from distributed_database import fetch_owners, sell_seat
 from forced_promotion import lose_commits, promote_spares, read_refusal, repair_database, stop_spare
-from node_tools import kill_nodes
+from node_tools import kill_nodes, start_without_waiting
 from postgres_tools import query_value, start_call
 from psycopg import errors
+from recovery_tools import wait_for_promotion
 
 DRAW_COUNT = 20_000  # It exceeds the bound that a definition implies, and several later ones.
 
@@ -119,6 +120,28 @@ def test_pair_that_was_silent_gets_the_bounds_later(create_database):
                 node.send_signal(signal.SIGCONT)
         sell_seat(connection, database.keys[0], str(value))
         time.sleep(4)  # No interface shows a bound. An attempt and its delay take 1.5 s.
+    with database.open_connection() as connection:
+        assert query_value(connection, "SELECT last_value FROM numbers") >= value
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other node has had the bound")
+def test_last_value_is_beyond_the_values_of_an_isolated_pair(create_database):
+    database = create_database(2)
+    cluster, key = database.cluster, database.keys[1]
+    first_nodes = cluster.fetch_pair(0).nodes
+    members = [cluster.find_node(role, 1) for role in ("standby", "primary")]
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+        draw_last_value(connection, key, 1)
+        stop_spare(cluster, 1)
+        kill_nodes(cluster, first_nodes)
+        value = draw_last_value(connection, key, DRAW_COUNT)
+    kill_nodes(cluster, members)
+    for node in members:
+        shutil.rmtree(node.data_directory)
+    with start_without_waiting(cluster) as command:
+        wait_for_promotion(cluster, "--pair=pair2", "--in-doubt=keep")
+        command.wait(60)
     with database.open_connection() as connection:
         assert query_value(connection, "SELECT last_value FROM numbers") >= value
 
