@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "distributed/routing_messages.h"
 #include "request/statement_scope.h"
 #include "request/transaction_block.h"
 #include "sql/catalog/authorizer.h"
@@ -95,8 +96,11 @@ DecisionEvidence find_decision_evidence(std::string_view payload) try {
   DecisionEvidence evidence = DecisionEvidence::kNone;
   std::optional<std::string_view> parsed_name;
   std::optional<std::string_view> known_portal_name;
+  // A connection to a distributed database prepares no transaction, although its branches do.
+  bool is_routed = false;
   while (!payload.empty()) {
     const auto [type, body] = postgres::take_frontend_message(payload);
+    is_routed |= type == kRoutingInputType;
     if ((type == kQuery || type == kParse) && has_decision_keywords(body)) {
       return DecisionEvidence::kKeywords;
     }
@@ -107,7 +111,7 @@ DecisionEvidence find_decision_evidence(std::string_view payload) try {
       postgres::decode_bind(body, bind);
       const bool is_known = !bind.parameters.empty() || bind.statement_name == parsed_name;
       known_portal_name = is_known ? std::optional(bind.portal_name) : std::nullopt;
-    } else if (type == kExecute &&
+    } else if (type == kExecute && !is_routed &&
                postgres::decode_execute(body).portal_name != known_portal_name) {
       evidence = DecisionEvidence::kUnknownStatement;
     }
