@@ -12,6 +12,7 @@
 #include "cli/promotion_report.h"
 #include "cli/site_commands.h"
 #include "coordination/directory_records.h"
+#include "failover/recovery.h"
 #include "fleet/placement.h"
 #include "node/etcd_witness.h"
 
@@ -229,6 +230,20 @@ void run_promotion(const AdminOptions& options, const PromoteCommand& command) {
   fmt::print("Node {} is the primary. Commits resume once it has admitted a standby.\n", node_name);
 }
 
+// Only a forced promotion makes the pair compare itself with the others of its database.
+void check_database_disks(const FleetDirectory& directory, const PairAccess& pair,
+                          const std::vector<ReplicaStatus>& statuses) {
+  if (std::ranges::count(statuses, kOldDiskActivity, &ReplicaStatus::activity) == 0) return;
+  for (const auto& [name, pair_ids] : directory.list_databases()) {
+    if (std::ranges::count(pair_ids, pair.get_id()) == 0) continue;
+    throw std::runtime_error(
+        fmt::format("pair {} has old disks, and the other pairs of database {} keep their parts of "
+                    "any commits that those lack; "
+                    "put a current disk back, or see `holdfast promote --pair {}`",
+                    pair.get_name(), name, pair.get_name()));
+  }
+}
+
 void confirm_recovery(const AdminOptions& options, const std::string& pair_name) {
   FleetClient fleet = create_fleet_client(options);
   PairAccess pair(options, fleet, select_pair(fleet.fetch_directory(), pair_name));
@@ -239,16 +254,18 @@ void confirm_recovery(const AdminOptions& options, const std::string& pair_name)
     }
     return statuses;
   };
+  std::vector<ReplicaStatus> statuses = list_statuses();
   // A confirmation in advance could apply to a later failure, about which the operator knew
   // nothing.
-  if (std::ranges::count(list_statuses(), OperatorAction::kConfirmRecovery,
+  if (std::ranges::count(statuses, OperatorAction::kConfirmRecovery,
                          &ReplicaStatus::operator_action) == 0) {
     throw std::runtime_error(fmt::format(
         "no node of pair {} waits for a confirmation; see `holdfast status`", pair.get_name()));
   }
+  check_database_disks(fleet.get_directory(), pair, statuses);
   pair.send_to_nodes(pair.get_data_nodes(), RecoveryConfirmation{});
   const auto deadline = std::chrono::steady_clock::now() + kConfirmationTimeout;
-  std::vector<ReplicaStatus> statuses;
+  statuses.clear();
   const auto has_primary = [&] {
     return std::ranges::count(statuses, Role::kPrimary, &ReplicaStatus::role) > 0;
   };

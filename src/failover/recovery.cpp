@@ -290,9 +290,7 @@ std::optional<Remain> check_generation(const Observation& observation,
     return std::nullopt;
   const std::uint64_t number = generation.get_number(record.epoch);
   if (number < witnesses.number) {
-    return wait_for_operator(
-        "the members have rebooted with old disks, which may lack commits that no voter has seen",
-        OperatorAction::kConfirmRecovery);
+    return wait_for_operator(kOldDiskActivity, OperatorAction::kConfirmRecovery);
   }
   // The voters that answer had stopped earlier, so an absent one may be the only witness.
   if (number > witnesses.number + 1 && witnesses.unheard_count > 0 && !generation.is_unwitnessed) {

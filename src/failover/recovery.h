@@ -10,6 +10,10 @@
 
 namespace holdfast {
 
+// The activity of members whose disks have an earlier generation than another voter's.
+inline constexpr const char* kOldDiskActivity =
+    "the members have rebooted with old disks, which may lack commits that no voter has seen";
+
 // Returns the status of any incarnation of `node_name`, or null.
 const PeerStatus* find_node(const std::vector<PeerStatus>& nodes, const std::string& node_name);
 
