@@ -46,6 +46,7 @@ std::vector<PairId> order_restored_pairs(const AdminOptions& options,
                                          const FleetDirectory& directory,
                                          const DatabaseCreation& creation, ShardMap& map) {
   std::vector<PairId> pair_ids;
+  ShardMap latest_map;
   for (const PairId pair_id : resolve_pairs(directory, creation)) {
     const std::string& name = directory.pairs.at(pair_id).name;
     AdminSession session(options, directory, pair_id);
@@ -64,11 +65,19 @@ std::vector<PairId> order_restored_pairs(const AdminOptions& options,
       throw std::runtime_error(fmt::format("{} and {} both have the data of pair {} of a database",
                                            directory.pairs.at(other_id).name, name, number));
     }
-    if (number == 1) map = fetch_shard_map(session);
+    const ShardMap pair_map = fetch_shard_map(session);
+    if (number == 1) map = pair_map;
+    if (pair_map.version > latest_map.version) latest_map = pair_map;
   }
+  const auto is_absent = [&](PairIndex pair) {
+    return to_integer(pair) >= pair_ids.size() || pair_ids[to_integer(pair)] == PairId{};
+  };
+  // After a forced promotion, the first pair may have lost the removal of another.
+  if (latest_map.version > map.version && std::ranges::any_of(map.list_active_pairs(), is_absent))
+    map = std::move(latest_map);
   for (const PairIndex pair :
        map.pairs.empty() ? std::vector{kFirstPair} : map.list_active_pairs()) {
-    if (to_integer(pair) < pair_ids.size() && pair_ids[to_integer(pair)] != PairId{}) continue;
+    if (!is_absent(pair)) continue;
     throw std::runtime_error(
         fmt::format("none of the pairs has the data of pair {} of the restored database",
                     to_integer(pair) + 1));

@@ -116,11 +116,12 @@ def test_unfinished_addition_can_be_repeated_after_a_restore(growing_cluster, tm
         check_seats(restored)
 
 
+@pytest.mark.parametrize("pair_index", [0, 1])
 def test_pair_that_has_lost_a_removal_joins_after_a_restore(
-    create_database, create_cluster, tmp_path
+    create_database, create_cluster, tmp_path, pair_index
 ):
     source = create_database(3).cluster
-    with lose_pair_commits(source, 1):
+    with lose_pair_commits(source, pair_index):
         change_database(source, "drain-pair", "--pair=pair3")
     paths = [tmp_path / f"pair{number}.backup" for number in (1, 2)]
     for path in paths:
@@ -128,9 +129,10 @@ def test_pair_that_has_lost_a_removal_joins_after_a_restore(
     restored = create_cluster(pairs=2, spares=0, buffer_pool="64MB", backups=paths)
     arguments = ["create", "--restored", "--pairs", "pair1", "pair2"]
     change_database(restored, *arguments, expected_error="refuses statements")
-    connection = restored.open_connection(dbname="rail")
-    connection.execute("SET holdfast.compare_catalogs = off")
-    connection.execute("SELECT holdfast_repair_pair(2, 1)")
+    for cluster in source, restored:
+        connection = cluster.open_connection(dbname="rail")
+        connection.execute("SET holdfast.compare_catalogs = off")
+        connection.execute(f"SELECT holdfast_repair_pair({pair_index + 1}, {2 - pair_index})")
 
     def is_serving():
         connection.execute("SELECT holdfast_accept_lost_rows()")
