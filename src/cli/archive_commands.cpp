@@ -203,6 +203,19 @@ void verify_archive(const ArchiveCommand& command) {
   }
 }
 
+// A replica has no primary, and starts no chain of an archive.
+ReplicaStatus wait_for_archived_primary(PairAccess& pair) try {
+  return pair.wait_for_primary();
+} catch (const std::runtime_error&) {
+  for (const AdminReply& reply : pair.send_to_nodes(pair.get_data_nodes(), StatusRequest{})) {
+    const auto* status = std::get_if<ReplicaStatus>(&reply);
+    if (status == nullptr || !status->record || !status->record->is_replica()) continue;
+    throw std::runtime_error(fmt::format(
+        "pair {} is a replica; enable its archive once it has become the source", pair.get_name()));
+  }
+  throw;
+}
+
 }  // namespace
 
 std::string parse_archive_url(const std::string& text) {
@@ -247,7 +260,7 @@ OptionDefinition define_timeline(archive::RestoreTarget& target) {
 
 void enable_pair_archive(FleetClient& fleet, PairAccess& pair, const ArchiveSettings& settings) {
   const ArchiveLocation& location = settings.location;
-  const ReplicaStatus primary = pair.wait_for_primary();
+  const ReplicaStatus primary = wait_for_archived_primary(pair);
   if (const auto directory = archive::find_archive_directory(location.url);
       directory && !fs::exists(*directory)) {
     create_private_directory(*directory);

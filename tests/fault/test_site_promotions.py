@@ -249,3 +249,8 @@ def test_node_with_the_data_of_a_drill_copies_the_source(cluster, replica):
     commit_sale(cluster, 3)
     run_command(replica, "site", "switchover")
     assert list_sales(replica) == [1, 3]
+
+
+def test_replica_is_told_to_enable_its_archive_later(replica, tmp_path):
+    url_option = f"--url={Archive(tmp_path / 'archive').url}"
+    run_command(replica, "archive", "enable", url_option, expected_error="is a replica")
