@@ -8,4 +8,7 @@
 
 **Fix.** A recovery that abandons a history first sets that counter, if it is absent. `docs/upgrading.md` still promised a comparison for the promotions of earlier releases, which [had been removed](promoted-pair-serves-a-mix.md).
 
-**Test.** `test_restored_pairs_are_compared`.
+**Still open** for a promotion or a restore that 0.3.0 has run itself. A first version of the fence [compared those pairs too](promoted-pair-serves-a-mix.md), and then refused to serve after an upgrade. No second attempt was made.
+By reading, such a pair would also refuse statements throughout a rolling upgrade, because the pairs that still run 0.3.0 cannot answer its comparison.
+
+**Tests.** `test_restored_pairs_are_compared`. `test_pairs_that_the_release_has_restored_differently_are_refused` is expected to fail.

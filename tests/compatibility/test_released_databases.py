@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from distributed_database import make_cluster_options
+from distributed_database import is_database_refused, make_cluster_options
 from holdfast_tools.cluster import wait_until
 from postgres_tools import query_value
 from released_data import COMPATIBILITY_DIRECTORY, fetch_query_results
@@ -43,3 +43,10 @@ def test_restored_pairs_are_compared(create_cluster, tmp_path):
     for pair_index in range(2):
         paths = [cluster.get_log_path(node) for node in cluster.fetch_pair(pair_index).nodes]
         wait_until(lambda: any("is equal to the others" in path.read_text() for path in paths))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its pairs count as verified")
+def test_pairs_that_the_release_has_restored_differently_are_refused(create_cluster, tmp_path):
+    fixture_directory = COMPATIBILITY_DIRECTORY / "databases/38efb546_mixed"
+    cluster = open_data_directories(create_cluster, fixture_directory, tmp_path)
+    assert is_database_refused(cluster, "rail")
