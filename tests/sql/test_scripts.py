@@ -147,3 +147,17 @@ def test_view_that_casts_a_domain_to_its_base_type_uses_the_index(server_uris):
         connection.execute("CREATE VIEW cast_texts AS SELECT code::varchar(8) FROM cast_codes")
         query = "EXPLAIN SELECT * FROM cast_texts WHERE code = 'a'"
         assert "cast_codes_index" in str(connection.execute(query).fetchall())
+
+
+def test_view_that_casts_an_expression_to_its_base_type_uses_the_index(server_uris):
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute(
+            """CREATE DOMAIN merged_code AS varchar(8);
+            CREATE TABLE merged_codes (id int PRIMARY KEY, a merged_code, b merged_code);
+            CREATE INDEX merged_codes_index ON merged_codes (coalesce(a, b));
+            CREATE VIEW merged_ids AS
+                SELECT id FROM merged_codes WHERE coalesce(a, b)::varchar(8) = '5'"""
+        )
+        plan = connection.execute("EXPLAIN SELECT * FROM merged_ids").fetchall()
+        connection.rollback()
+        assert "merged_codes_index" in str(plan)

@@ -19,6 +19,7 @@
 #include "sql/binder/grouping_sets.h"
 #include "sql/binder/write_lowering.h"
 #include "sql/resolved/field_changes.h"
+#include "sql/resolved/redundant_casts.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/type_info.h"
 
@@ -89,11 +90,6 @@ class NodeLowering {
         value = build_cast(state_, value, {value->type_id, *modifier});
       return bind_domain_checks(state_, node.domain_id, std::move(value));
     }
-    // The cast of a column from a domain to its base type must not hide it from an index.
-    if (const ResolvedExpression& argument = *expression_.arguments[0];
-        argument.has_node<resolved::Column>() && argument.type.id == expression_.type.id &&
-        argument.type.modifier == expression_.type.modifier)
-      return lower_argument(0);
     return build_cast(state_, lower_argument(0), {expression_.type.id, expression_.type.modifier},
                       node);
   }
@@ -251,6 +247,8 @@ ExpressionPtr lower_expression(Scope& scope, const ResolvedPtr& expression) {
   if (expression == nullptr) return nullptr;
   check_stack_depth();
   scope.state.check_interrupts();
+  // The cast from a domain to its base type must not hide an index key or a grouping key.
+  if (is_redundant_cast(*expression)) return lower_expression(scope, expression->arguments[0]);
   ExpressionPtr value = std::visit(NodeLowering(scope, *expression), expression->node);
   return scope.grouping_keys.empty() ? value : mark_grouping_key(scope, expression, value);
 }

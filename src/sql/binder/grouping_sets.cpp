@@ -2,6 +2,7 @@
 
 #include "sql/binder/call_builder.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/resolved/redundant_casts.h"
 #include "sql/resolved/tree_encoding.h"
 
 namespace holdfast::sql {
@@ -94,7 +95,8 @@ ResolvedList list_grouping_keys(const ResolvedQuery& source) {
   if (source.grouping_sets.empty()) return keys;
   for (const ResolvedPtr& key : source.group_by) {
     const auto* output = key->find_node<resolved::Output>();
-    const ResolvedPtr& value = output != nullptr ? source.outputs.at(output->index).value : key;
+    const ResolvedPtr value =
+        remove_redundant_casts(output != nullptr ? source.outputs.at(output->index).value : key);
     if (!value->has_node<resolved::Column>()) keys.push_back(value);
   }
   return keys;
@@ -110,8 +112,10 @@ ExpressionPtr mark_grouping_key(Scope& scope, const ResolvedPtr& source,
   if (value->has_slot && value->type_id != kBool &&
       !source->has_node<resolved::Cast, resolved::Collate>())
     return value;
-  const auto key = std::ranges::find_if(
-      scope.grouping_keys, [&](const ResolvedPtr& other) { return is_same_key(other, source); });
+  const ResolvedPtr normalized_source = remove_redundant_casts(source);
+  const auto key = std::ranges::find_if(scope.grouping_keys, [&](const ResolvedPtr& other) {
+    return is_same_key(other, normalized_source);
+  });
   if (key == scope.grouping_keys.end()) return value;
   // Negative, unlike the numbers of separate_grouped_outputs().
   const Value number = Value::from_integer(key - scope.grouping_keys.end());

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "sql/parser/sql_text.h"
+#include "sql/resolved/redundant_casts.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolver/call_resolver.h"
 #include "sql/resolver/coercion.h"
@@ -31,7 +32,8 @@ std::optional<std::size_t> find_output_by_name(NameScope& scope, const std::stri
     scope.state.check_interrupts();
     if (!match) {
       match = index;
-    } else if (are_trees_equal(outputs[*match].value, outputs[index].value)) {
+    } else if (are_trees_equal(remove_redundant_casts(outputs[*match].value),
+                               remove_redundant_casts(outputs[index].value))) {
       scope.state.has_compared_literals |= !outputs[index].value->has_node<resolved::Column>();
     } else {
       throw_error_at(location, sqlstate::kAmbiguousColumn,

@@ -1,0 +1,15 @@
+# A view with a cast from a domain gave wrong rows under `ROLLUP`
+
+**Found by** an independent tester (a model), in [another fix](stored-query-loses-domain-cast.md). No release had the bug.
+
+**How it showed.** With `p` of a domain over `int`, a view of `SELECT p::int > 1 FROM t GROUP BY ROLLUP (p > 1, p)` returned NULL for the wrong sets.
+Other views failed with 42803 or 42702, or did not use an index on an expression.
+
+**Cause.** A stored query has a node for a written cast to the base type, but none for an implicit one. Grouping keys and outputs of one name were compared with that node.
+
+**Fix.** The binder skips the node everywhere, and both comparisons remove it first. The node only affects the query's text and whether a column is updatable.
+
+**Remaining.** A cast inside a subquery still counts if that subquery is a grouping key.
+PostgreSQL takes `p::int::bigint` and `p::bigint` for two grouping keys. Here they are one, with or without a view, as in the releases.
+
+**Tests.** `tests/sql/scripts/grouped_domain_casts.18.sql` and `test_view_that_casts_an_expression_to_its_base_type_uses_the_index`.
