@@ -158,8 +158,10 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An abandoned coordinator's late decision was acknowledged, or split a transaction](bugs/abandoned-coordinator-decisions.md)
 - [An abandoned pair acknowledged commits](bugs/abandoned-pair-commits.md)
 - [`holdfast_abandon_pair` lifted another pair's fence, and lowered `last_value`](bugs/abandoned-pair-hides-losses.md)
+- [`holdfast_abandon_pair` rolled back a COMMIT that had succeeded](bugs/abandonment-rolls-back-acknowledged-commit.md)
 - [A session in another zone computed the entries of an index on an abbreviation again](bugs/abbreviation-index-in-another-zone.md)
 - [After a rename and a forced promotion, the replaced primary renewed its lease from an absent record](bugs/absent-record-renews-lease.md)
+- [The checks of an action's rows preceded the triggers of the statement's last row](bugs/action-checks-precede-triggers.md)
 - [A foreign key action ran some expressions as the caller](bugs/action-expressions-run-as-caller.md)
 - [`add-pair` ended a database's restorability, and accepted a pair with a replica](bugs/added-pair-lacks-archive.md)
 - [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
@@ -170,6 +172,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ALTER COLUMN TYPE dropped the implicit casts of columns in a CHECK or an index](bugs/altered-type-drops-operand-casts.md)
 - [After ALTER COLUMN TYPE, IN, BETWEEN and CASE compared in other types than in PostgreSQL](bugs/altered-type-keeps-shorthands.md)
 - [The loss of all primaries took a pair's quorum](bugs/arbiters-are-primaries.md)
+- [`archive enable` on a replica reported a missing primary](bugs/archive-enable-on-replica.md)
 - [`holdfast_archive_lag_seconds` started at 0 after a restart](bugs/archive-lag-restarts-at-zero.md)
 - [A restore gave the data of a drill copy, or of a deposed site](bugs/archive-mixes-two-sites.md)
 - [Appending to an array in a routine's loop took quadratic time](bugs/array-append-is-quadratic.md)
@@ -192,6 +195,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A branch stayed in doubt behind a cut link to its coordinator](bugs/branch-cannot-reach-its-coordinator.md)
 - [Branches committed by themselves although one had writes or took locks](bugs/branch-commits-alone.md)
 - [A commit in progress delayed all statements for 2.5 s after a takeover](bugs/branch-gate-delays-takeover.md)
+- [`holdfast_abandon_pair` waited for a branch that only it could end](bugs/branch-in-doubt-blocks-abandonment.md)
 - [A commit across pairs failed with a session and a transaction advisory lock on one key](bugs/branch-refuses-two-advisory-locks.md)
 - [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
 - [One long step on a worker caused a takeover on each node in turn, and all three aborted](bugs/busy-worker-taken-for-silence.md)
@@ -215,22 +219,26 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One second of a wrong clock made restores omit later commits, and expired the archive](bugs/clock-step-moves-commit-times.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [A connection kept its session on a pair after the cursor there was closed](bugs/closed-cursor-keeps-its-branch.md)
+- [A takeover during the commit of a closing session left a slot on the publisher](bugs/closing-session-leaves-remote-slot.md)
 - [A takeover left the publisher's slot if the session was closing](bugs/closing-session-leaves-slot.md)
 - [A COMMIT before Terminate was dropped](bugs/commit-before-terminate-dropped.md)
 - [COMMIT in a routine exceeded the node's memory, and took quadratic time in a loop](bugs/commit-in-routine-copies-state.md)
 - [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
 - [COMMIT returned while other pairs still held its locks](bugs/commit-returns-before-branches.md)
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)
+- [After an abandonment, one pair rolled back a commit that another had kept](bugs/compaction-erases-evidence-of-abandoned-commit.md)
 - [The input of a multirange or a record exceeded the node's memory](bugs/composite-input-exceeds-memory.md)
 - [Concatenating text and an integer was refused in an index or a generated column](bugs/concatenation-not-immutable.md)
 - [Concurrent index builds, concurrent drops and VALIDATE CONSTRAINT blocked writers](bugs/concurrent-ddl-blocks-writers.md)
 - [DROP INDEX CONCURRENTLY of two indexes dropped the first under a scan](bugs/concurrent-drop-of-two-indexes.md)
 - [A concurrent index build or drop failed writers across pairs with 40P01](bugs/concurrent-index-ddl-fails-writers.md)
 - [A confirmation applied to nodes that started after it](bugs/confirmation-covers-later-nodes.md)
+- [A confirmation of old disks left half of a transaction across pairs](bugs/confirmed-old-disks-split-transactions.md)
 - [ON CONFLICT did not find a partial index with a time literal](bugs/conflict-target-misses-partial-index.md)
 - [ON CONFLICT missed a partial index with a NULL operand after a type change](bugs/conflict-target-with-null-operand.md)
 - [A condition on a parameter did not guard a cast in the ON clause of an outer join](bugs/constant-guard-in-outer-join.md)
 - [A released literal changed its meaning if it was cast through text or concatenated](bugs/constant-text-read-by-new-rules.md)
+- [A write tested a value that already had its column's domain](bugs/copied-domain-value-tested.md)
 - [A large COPY checked its foreign keys after its AFTER triggers](bugs/copy-checks-after-triggers.md)
 - [A restore dropped a U+FEFF at the start of a table's first value](bugs/copy-drops-leading-byte-order-mark.md)
 - [COPY refused a view with an INSTEAD OF trigger](bugs/copy-into-view-refused.md)
@@ -238,6 +246,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Each piece of a large COPY acted as a statement](bugs/copy-pieces-as-statements.md)
 - [`COPY FROM` refused a large row of another pair](bugs/copy-refuses-large-forwarded-row.md)
 - [A data copy reported a page that had been repaired](bugs/copy-reports-repaired-page.md)
+- [`CREATE TABLE AS` took the collation of a branch that is never evaluated](bugs/created-table-ignores-folded-case.md)
 - [`CREATE TABLE AS` rejects the NULL of a missing array element](bugs/created-table-rejects-missing-element.md)
 - [`current_query()` returned another connection's statement](bugs/current-query-of-another-connection.md)
 - [`current_query()` returned a part of a long script](bugs/current-query-of-redirected-script.md)
@@ -258,6 +267,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One damaged object failed the restore of every pair at its URL](bugs/damaged-object-fails-other-pairs.md)
 - [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
 - [One pair's damaged restore point failed `--target-name` for all](bugs/damaged-restore-point-of-another-pair.md)
+- [Both members gave up their roles for WAL that only a slot needed](bugs/damaged-slot-wal-stops-pair.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
 - [`backup --database` and `cluster start --database` failed on a changed database](bugs/database-commands-depend-on-state.md)
 - [DDL with a weak lock took ACCESS EXCLUSIVE on related tables](bugs/ddl-locks-related-tables.md)
@@ -289,13 +299,16 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Polymorphic parameters and the fields of a record variable lost their domain](bugs/domain-lost-in-routines.md)
 - [Routines ignored a domain's scale, and COPY its default](bugs/domain-modifier-and-default-ignored.md)
 - [A view ignored its column's domain default, and an upsert tested a kept value](bugs/domain-of-views-and-upserts.md)
+- [`IN`, `CASE` and `NULLIF` ignored or refused an operator on a domain](bugs/domain-operator-in-constructs.md)
 - [Adding a domain column or constraint tested every domain of the table](bugs/domain-validation-checks-too-much.md)
 - [ALTER DOMAIN validated its tables in an order that depended on their ids' bytes](bugs/domain-validation-order.md)
 - [Domains and inherited NOT NULL were skipped, or checked on the wrong columns](bugs/domains-checked-on-stored-rows.md)
+- [`drain-pair` advised deleting an unrelated pair that was down](bugs/drain-advises-deleting-unrelated-pair.md)
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
 - [A promoted pair served half of a transaction whose other pair had been drained](bugs/drained-pair-hides-split-transaction.md)
 - [`--target-name` failed on the archive of a drained pair](bugs/drained-pair-lacks-restore-point.md)
 - [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
+- [DROP SUBSCRIPTION failed just after a RENAME](bugs/drop-subscription-after-rename.md)
 - [DROP SUBSCRIPTION committed without its deferred checks](bugs/drop-subscription-skips-deferred-checks.md)
 - [Stored definitions read another field after a row type had lost one](bugs/dropped-field-shifts-stored-rows.md)
 - [pg_dump failed on a distributed table of over 48 MiB](bugs/dump-exceeds-transfer-limit.md)
@@ -345,6 +358,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A row that another pair stored had neither its role nor its COPY line](bugs/forwarded-rows-lose-their-origin.md)
 - [Fragments ignore a `STABLE` routine that changes a setting, and an outer `LIMIT`](bugs/fragments-ignore-stable-setter-and-outer-limit.md)
 - [A query of all pairs used the old value of a setting that its statement changed](bugs/fragments-read-old-setting.md)
+- [A query of all pairs filtered by an old setting that it read through a routine, or in a cursor](bugs/fragments-read-settings-indirectly.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
 - [Functions in a cursor resolved names with the search path of its DECLARE](bugs/functions-ignore-later-search-path.md)
 - [The idle timeout ended a session that was sending a pipeline or reading a reply](bugs/gateway-activity-counted-as-idle.md)
@@ -386,6 +400,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The rebuild of an index after a tzdata update dropped range locks, and a seat was sold twice](bugs/index-rebuild-drops-range-locks.md)
 - [A shard key through `IN`, a CTE, a list of rows or `current_user` was not recognized](bugs/indirect-shard-keys-are-refused.md)
 - [The queue entry of a restarted routine closed a cycle that was no deadlock](bugs/inherited-wait-closes-cycle.md)
+- [An INSERT that an outdated shard map had routed failed in its deferred trigger](bugs/insert-keeps-outdated-route.md)
 - [An interrupted `backup --database` could not be repeated](bugs/interrupted-database-backup.md)
 - [After an interrupted restore, the advice started an empty cluster, or removed votes](bugs/interrupted-restore-cannot-continue.md)
 - [`INTERVAL $1 MINUTE` was accepted, and read its parameter as seconds](bugs/interval-parameter-loses-unit.md)
@@ -457,6 +472,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The text of a nested record stalled all sessions for 3 to 6 s](bugs/nested-record-text-doubles.md)
 - [A function's update was lost, and its read left the transaction's snapshot](bugs/nested-statement-anomalies.md)
 - [The new counter of a sequence's bound missed announcements](bugs/new-bound-counter-misses-announcements.md)
+- [A connection that logged in after a pair's restart ended with 08007](bugs/new-connection-inherits-lost-session.md)
 - [A gateway did not know a database that had just been created](bugs/new-database-is-unknown-to-gateway.md)
 - [After a restore, each new subscription was silently disabled](bugs/new-subscription-disabled-after-restore.md)
 - [A new table hid the source of its own definition, and a declared operator a built-in one](bugs/new-table-hides-its-sources.md)
@@ -473,6 +489,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An open transaction could not commit or prepare on an exhausted disk](bugs/open-transaction-cannot-end-on-exhausted-disk.md)
 - [A subscription stored stale defaults that call a function through an operator](bugs/operator-in-default-is-batched.md)
 - [An operator on a domain was chosen by its base types](bugs/operator-on-domain.md)
+- [The simulator expected an automatic recovery just after the last third voter's removal](bugs/oracle-delays-removed-witness.md)
 - [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
 - [The notices of other pairs never reached the client](bugs/other-pairs-drop-notices.md)
 - [Other pairs ran a routine's DDL and row changes with the settings of the statement's end](bugs/other-pairs-use-final-settings.md)
@@ -484,9 +501,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A primary that started without etcd resolved no branch and no deadlock](bugs/pair-without-etcd-knows-no-peer.md)
 - [The pairs bound one statement to different definitions](bugs/pairs-bind-different-definitions.md)
 - [Pairs gave equal ids to rows without a primary key](bugs/pairs-have-equal-row-ids.md)
+- [A query failed with 0A000 while a commit changed the shard key in its view or policy](bugs/pairs-redirect-by-different-definitions.md)
 - [A new increment or setval made pairs return sequence values again](bugs/pairs-repeat-sequence-values.md)
 - [Concurrent DDL dropped a table on some pairs only](bugs/pairs-resolve-ddl-separately.md)
 - [A test's parallel restore into PostgreSQL deadlocked](bugs/parallel-restore-into-postgres-deadlocks.md)
+- [A trigger that counts rows in a setting kept one pair's count](bugs/parallel-triggers-lose-setting-changes.md)
 - [A parameter had only the base type of its domain](bugs/parameter-without-domain.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
@@ -504,6 +523,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [PL/pgSQL gave other values than PostgreSQL, or refused valid code](bugs/plpgsql-values.md)
 - [Conditions, errors, `pg_locks` and EXPLAIN showed rows that a policy hides](bugs/policies-reveal-hidden-values.md)
 - [WITH CHECK missed a moved row, and followed the unique checks of a table with a generated column](bugs/policy-checked-on-another-row.md)
+- [An INSERT with a row limit reported success before the other pairs had accepted its rows](bugs/portal-suspends-before-other-pairs.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
 - [COMMIT PREPARED waits for a standby without a limit](bugs/prepared-decision-never-refused.md)
 - [EXECUTE rounded an argument by another schema's domain](bugs/prepared-domain-resolved-at-execute.md)
@@ -533,6 +553,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Time input refused the quotes around a value](bugs/quoted-time-input.md)
 - [A routine's error code restarted its statement for ever](bugs/raised-code-taken-for-routing.md)
 - [`row_number()` with a frame offset crashed the primary](bugs/ranking-function-locates-frame.md)
+- [A day of the year, a Julian day, `allballs` and `DST` were refused](bugs/rare-time-input-refused.md)
 - [Attaching a detached replica again left two replicas](bugs/reattached-replica-supersedes-source.md)
 - [No command promoted a replica whose voters had rebooted](bugs/rebooted-replica-cannot-be-promoted.md)
 - [A pair that was deleted or renamed during its creation left a record under the old name](bugs/record-of-released-name.md)
@@ -575,6 +596,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The EXCEPTION blocks of a restarted statement released too much and too little](bugs/restarted-exception-blocks.md)
 - [A restarted routine took new snapshots](bugs/restarted-routine-takes-new-snapshots.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
+- [A restore asked for a pair that had been drained](bugs/restore-asks-for-drained-pair.md)
 - [A restore to the middle of an addition or of a repair could not continue](bugs/restore-during-a-change-of-pairs.md)
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
 - [A restored database returned sequence values that its rows had](bugs/restore-repeats-sequence-values.md)
@@ -633,6 +655,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A site's promotion discarded an acknowledged commit that had arrived](bugs/site-promotion-voids-arrived-commit.md)
 - [LIMIT with SKIP LOCKED locked rows on every pair](bugs/skip-locked-locks-each-pair.md)
 - [SKIP LOCKED and NOWAIT missed a commit on a participant that had been without a primary](bugs/skip-locked-misses-an-acknowledged-commit.md)
+- [The creation of a slot crashed the primary beside a transaction with only undone writes](bugs/slot-creation-beside-undone-writes.md)
 - [A deadlock with the creation of a slot was never detected](bugs/slot-creation-deadlock.md)
 - [One sort, one UPDATE or one damaged byte stopped a replication slot](bugs/slot-lost-to-transient-space.md)
 - [A commit was in neither the snapshot nor the stream of a new slot](bugs/slot-misses-commit-beside-publication.md)
@@ -669,13 +692,17 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [`status` and `confirm-recovery` reported what was false](bugs/status-reports-false-health.md)
 - [A script of SET statements filled the primary's memory with frames](bugs/steps-mirror-without-flow-control.md)
 - [An orderly stop during a handover was not recorded](bugs/stop-during-handover-not-recorded.md)
+- [Snapshots of members that had stopped in order hid later commits](bugs/stopped-member-snapshots.md)
+- [A view with a cast from a domain gave wrong rows under `ROLLUP`](bugs/stored-domain-cast-changes-grouping.md)
 - [Generated columns and unique indexes ignored the abbreviations of the session's zone](bugs/stored-expressions-ignore-session-zone.md)
 - [Indexes and CHECK constraints of 0.1.0 made valid writes fail after the upgrade](bugs/stored-expressions-of-first-release.md)
 - [A literal in a CHECK or an index changed its value with the column's type](bugs/stored-literal-follows-column-type.md)
 - [Two corrections of the binder broke stored indexes, constraints and views](bugs/stored-nullif-and-recursive-views.md)
+- [A stored query lost a cast from a domain to its base type](bugs/stored-query-loses-domain-cast.md)
 - [A relation name in a default or a CHECK was resolved at each write](bugs/stored-regclass-resolved-late.md)
 - [Definitions of both releases changed their values, or failed, after the upgrade](bugs/stored-text-read-by-new-rules.md)
 - [New checks refused views and conflict targets that the last release accepted](bugs/stricter-key-checks.md)
+- [A subscription shared statements although a field's domain reads the table](bugs/subscription-batches-nested-domains.md)
 - [A replicated DELETE removed a row of another source](bugs/subscription-changes-row-of-other-source.md)
 - [CREATE and DROP SUBSCRIPTION failed unless Sync followed at once](bugs/subscription-ddl-refused-before-flush.md)
 - [A subscription missed a new trigger or key of a partition](bugs/subscription-misses-partition-ddl.md)

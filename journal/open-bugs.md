@@ -6,35 +6,30 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 
 | bug | evidence | why there is no test |
 |---|---|---|
-| An abandoned pair that is cut off from the first pair serves a gateway without etcd | Reading | Only [a lease](bugs/abandoned-pair-commits.md) would close it, which would stop every pair with the first. |
-| [A late or undelivered decision](bugs/abandoned-coordinator-decisions.md) of an abandoned coordinator whose participants were all down | Reading | Not attempted |
+| Queries of an abandoned pair before it has stored the new map | Reading | Not attempted |
+| [A late reply](bugs/abandoned-coordinator-decisions.md) of an abandoned coordinator, after an administrator has given up its branches and while all participants are down | Reading | Not attempted |
 | A late arbiter that saw a later generation, but none of the lost commits, does not report the members' old disks | Reading | Not attempted: the record of a recovery would need a new field. |
-| Pairs that 0.3.0 promoted or restored are not compared at the upgrade | An independent tester (a model) | Not attempted |
+| A recovery that is confirmed for another cause skips the check for old disks, so a pair of a distributed database is not compared | Reading | Not attempted |
 | A restarted routine with a failed block gets 40P01 after two takeovers, or in a cycle across pairs | Reading | [The cause after one takeover](bugs/inherited-wait-closes-cycle.md) is fixed: 4 errors in 381 takeovers before, and none in 296 after. The load that first showed it was not run again. |
-| A recovery needs `confirm-recovery` although the last other voter left only just before the power failure | Seed 910167 of the scenario `overlapping` at f0da711a, 116 ms after an arbiter's rename, and one more seed on a branch. Nothing is lost. | Each change of timing moves the seed. By reading, the primary counts a removed voter as silent at once. Not attempted. |
 | A deadlock across pairs without a commonly reachable pair | Reading | It needs cut links between several pairs, which only the simulator has, and that has no expected failures. |
-| `last_value` after the loss of an isolated pair; an INSERT behind an outdated shard map; a routine with over 131,072 locks; a gateway's uncounted memory; large bound parameters; a restore of a promoted first pair with a drained pair in its map | Reading | Not attempted |
-| A slot whose WAL only failed disks had; a slot without a subscription after the loss of its client and a takeover | Reading | Not attempted |
-| 53100 for over 8 KiB of notifications, or a prepared transaction that only holds locks; a join of pairs with equally changed built-in objects | Reading | Not attempted |
-| A statement that violates both a deferrable unique key and a reference, beside a cascade and triggers, can report 23503 instead of 23505 | 8 of 3,200 generated statements, compared with PostgreSQL 18 | A side effect of [checking in turn](bugs/checks-out-of-turn-with-triggers.md), which removed 140 other differences |
+| A routine with over 131,072 locks; a gateway's uncounted memory; large bound parameters; 40001 beside the build of an index on nested routines | Reading | Not attempted |
+| A join of pairs with equally changed built-in objects | Reading | Not attempted |
 | An unnamed query that starts with an `ALTER TABLE` gets 0A000 | 53 errors in one load run, against 379 before [the fix](bugs/unnamed-query-fails-behind-alter-table.md) | It is a race between Parse and Execute. |
 | `SKIP LOCKED` under an outer limit with a volatile condition or a self-join | Reading | Not attempted |
-| In a distributed database, a view with `LIMIT`, `DISTINCT` or a window is gathered without the outer conditions | Reading | Not attempted |
+| A subscription scans a table without a key for each change | 6 ms a row in 60,000 rows, and 0.2 ms with the search condition repeated outside the `ctid` test | It would be a speed target. |
 | Creating many partitions, and appending to an array in a record's field, take quadratic time | Reading | It would be a speed target. |
 
 ## Seen once by an independent tester (a model), and not followed
 
 - Two clients of a differential load hung, and did not again. One transaction took 40 s under double faults without a spare. A stall of 4 s occurred while a drained pair's links were cut.
 - At a load average over 200, `test_lock_wait_can_be_cancelled_after_a_kill` and `test_workloads_detect_weaker_statements[1]` failed once. At about 90, so did a fault test whose name was not kept.
-- At a load average of 40 to 106, statements beside shard moves and `DROP INDEX CONCURRENTLY` took 3.0 to 4.8 s. A subscribed UPDATE of 60,000 rows without a key had not ended after 120 s.
-- `archive enable` fails on a replica. `drain-pair` waits for transactions that only read a copied table. During a repair, the error for a table that one pair lacks names its id, and a lost `RENAME VALUE` cannot be repeated.
+- At a load average of 40 to 106, statements beside shard moves and `DROP INDEX CONCURRENTLY` took 3.0 to 4.8 s.
+- `drain-pair` waits for transactions that only read a copied table. During a repair, the error for a table that one pair lacks names its id, and a lost `RENAME VALUE` cannot be repeated.
 - The upgrade's `DELETE ... WHERE false` rebuilt a copied table's index on one pair only. A promotion advanced a restarted sequence to its `START`.
-- `pg_typeof(a::text)` returns the domain of `a` after `REFRESH`. `ALTER DOMAIN ... ADD NOT NULL` gives 42601, and `lag('-1', 1, domain_column)` skips the domain's check.
-- In generated statements with cascades and triggers, one gave 23505 and one 0A000 where PostgreSQL succeeds. Another 953 of 4,830 differed from PostgreSQL in ways that were not analysed, as they did at 9ffa87a3.
-- Two members that both found a slot's WAL damaged gave up their roles within 1 ms, and the pair stopped. A test saw this while [the start recorded such damage](bugs/checkpoint-hides-unpublished-commit.md); whether a stream's reads can cause it was not examined.
+- Of 4,830 generated statements with cascades and triggers, 953 differed from PostgreSQL, and their generator was not kept. Those of a new one [are classified](bugs/action-checks-precede-triggers.md).
 - One restore to a time during `add-pair` reported that the new pair differs.
-- After an upgrade, a polymorphic partition key over a domain keeps its old meaning, so its dump may not load. `DROP SUBSCRIPTION` just after a `RENAME` gave 08006.
-- By reading, `drain-pair` says of any unreachable pair outside the database that it can be deleted, and sequence values of 0.3.0 have no bounds after an abandonment.
+- After an upgrade, a polymorphic partition key over a domain keeps its old meaning, so its dump may not load.
+- By reading, sequence values of 0.3.0 have no bounds after an abandonment.
 
 ## What has been checked, and what has not
 
