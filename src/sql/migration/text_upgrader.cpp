@@ -11,6 +11,7 @@
 #include "sql/executor/evaluator.h"
 #include "sql/migration/re2_translation.h"
 #include "sql/migration/released_literals.h"
+#include "sql/parser/operator_names.h"
 #include "sql/parser/sql_text.h"
 #include "sql/types/ascii.h"
 #include "sql/types/time_zone_database.h"
@@ -129,7 +130,7 @@ ast::ExpressionPtr TextUpgrader::replace_expression(const ast::Expression& expre
     operand = &operation->right;
     *operand = replace_pattern_operand(**operand, operation->name.ends_with('*'));
   } else if (auto* comparison = std::get_if<ast::ArrayComparison>(&copy.node)) {
-    if (!is_regex_operator(comparison->operator_name)) return nullptr;
+    if (!is_regex_operator(split_operator_name(comparison->operator_name).name)) return nullptr;
     operand = &comparison->array;
     *operand = replace_pattern_operand(**operand, comparison->operator_name.ends_with('*'));
   } else if (auto* call = std::get_if<ast::FunctionCall>(&copy.node)) {

@@ -13,6 +13,7 @@
 #include "common/fiber.h"
 #include "common/ids.h"
 #include "common/sql_error.h"
+#include "sql/parser/operator_names.h"
 #include "sql/parser/parser.h"
 
 namespace holdfast::sql {
@@ -143,7 +144,7 @@ class ExpressionFormatter {
 
   [[nodiscard]] std::string format_node(const ast::ArrayComparison& comparison) const {
     const std::string left = format_child(comparison.left);
-    return fmt::format("({} {} {} ({}))", left, comparison.operator_name,
+    return fmt::format("({} {} {} ({}))", left, split_operator_name(comparison.operator_name).name,
                        comparison.is_all ? "ALL" : "ANY", format_child(comparison.array));
   }
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "sql/catalog/routines.h"
+#include "sql/parser/operator_names.h"
 #include "sql/resolved/tree_walk.h"
 #include "sql/resolver/coercion.h"
 #include "sql/resolver/collation_derivation.h"
@@ -213,10 +214,16 @@ ResolvedList compare_with_each_value(ResolverState& state, std::string_view name
   return tests;
 }
 
+[[noreturn]] void throw_unsupported_operator(std::string_view name, ast::Location location) {
+  throw_error_at(
+      location, sqlstate::kFeatureNotSupported,
+      fmt::format("the user-defined operator {} is not supported in this construct", name));
+}
+
 // Returns the arguments of an ANY or ALL subquery.
 ResolvedList compare_with_outputs(NameScope& scope, const ast::Subquery& node,
                                   const ResolvedQuery& query, ast::Location location) {
-  const ResolvedList operands = resolve_fields(scope, *node.left, is_row(node.left));
+  ResolvedList operands = resolve_fields(scope, *node.left, is_row(node.left));
   if (operands.size() != query.outputs.size()) {
     throw_error_at(location, sqlstate::kSyntaxError,
                    fmt::format("subquery has too {} columns",
@@ -227,7 +234,18 @@ ResolvedList compare_with_outputs(NameScope& scope, const ast::Subquery& node,
     columns.push_back(make_resolved(resolved::Operand{static_cast<std::uint32_t>(columns.size())},
                                     make_reference_type(output.value->type)));
   }
-  return compare_fields(scope.state, node.operator_name, operands, columns, location);
+  const ast::RelationName name = split_operator_name(node.operator_name);
+  for (std::size_t index = 0; index < operands.size(); ++index) {
+    const ResolvedList pair = {operands[index], columns[index]};
+    if (find_domain_operator(scope.state, name, pair))
+      throw_unsupported_operator(name.name, location);
+    // compare_fields() would find an operator on the domains in another schema.
+    if (find_domain_operator(scope.state, {.name = name.name}, pair)) {
+      operands[index] = replace_domain(operands[index], kNoObject);
+      columns[index] = replace_domain(columns[index], kNoObject);
+    }
+  }
+  return compare_fields(scope.state, name.name, operands, columns, location);
 }
 
 ValueType get_subquery_type(ast::Subquery::Kind kind, const ResolvedQuery& query,
@@ -430,17 +448,26 @@ ResolvedPtr resolve_array_comparison(NameScope& scope, const ast::ArrayCompariso
   ValueType element_type{.domain_id = array->type.element_domain_id};
   element_type.id =
       is_array_type(array->type.id) ? get_element_type(array->type.id) : array->type.id;
-  const ResolvedList operands = {left, make_resolved(resolved::Constant{}, element_type)};
-  if (array->has_node<resolved::ArrayConstructor>() && !array->arguments.empty() &&
-      find_domain_operator(scope.state, {.name = node.operator_name}, operands)) {
-    ResolvedList values = array->arguments;
-    for (ResolvedPtr& value : values) value = replace_domain(value, element_type.domain_id);
-    return make_boolean_operation(
-        node.is_all ? kAnd : kOr,
-        compare_with_each_value(scope.state, node.operator_name, left, values, location), location);
+  const ast::RelationName name = split_operator_name(node.operator_name);
+  const RoutinePtr routine = find_domain_operator(
+      scope.state, name, {left, make_resolved(resolved::Constant{}, element_type)});
+  if (!routine)
+    return make_array_comparison(scope.state, name.name, node.is_all, left, array, location);
+  const ResolvedList& elements = array->arguments;
+  if (!array->has_node<resolved::ArrayConstructor>() || elements.empty() ||
+      routine->result_type != TypeId::kBool || routine->returns_set ||
+      (elements.size() > 1 && !is_repeatable(*left, scope.state.context.catalog)))
+    throw_unsupported_operator(name.name, location);
+  const ast::OperatorCall call{.name = name.name, .schema = name.schema};
+  ResolvedList tests;
+  for (const ResolvedPtr& element : elements) {
+    scope.state.check_interrupts();
+    const ResolvedPtr value = replace_domain(element, element_type.domain_id);
+    const ResolvedPtr test = try_call_declared_operator(scope.state, call, {left, value}, location);
+    if (test == nullptr) throw_unsupported_operator(name.name, location);
+    tests.push_back(test);
   }
-  reject_domain_operator(scope.state, node.operator_name, operands, location);
-  return make_array_comparison(scope.state, node.operator_name, node.is_all, left, array, location);
+  return make_boolean_operation(node.is_all ? kAnd : kOr, tests, location);
 }
 
 ResolvedPtr resolve_subquery(NameScope& scope, const ast::Subquery& node, ast::Location location) {

@@ -34,6 +34,12 @@ std::string get_operator_name(const List* list) {
   return get_builtin_name(list, "operator", sqlstate::kUndefinedFunction);
 }
 
+// Returns the form that split_operator_name() reads.
+std::string get_qualified_operator_name(const List* list) {
+  const std::vector<std::string> names = get_strings(list);
+  return names.size() == 2 ? names[0] + "." + names[1] : get_operator_name(list);
+}
+
 ast::Literal convert_literal(const A_Const& constant) {
   using Kind = ast::Literal::Kind;
   if (constant.isnull) return {Kind::kNull};
@@ -288,8 +294,8 @@ ast::ExpressionPtr Converter::convert_operator(const A_Expr& expression) {
     case AEXPR_OP_ANY:
     case AEXPR_OP_ALL:
       return ast::make_expression(
-          ast::ArrayComparison{std::move(name), kind == AEXPR_OP_ALL, std::move(left),
-                               convert_expression(expression.rexpr)},
+          ast::ArrayComparison{get_qualified_operator_name(expression.name), kind == AEXPR_OP_ALL,
+                               std::move(left), convert_expression(expression.rexpr)},
           location);
     case AEXPR_DISTINCT:
     case AEXPR_NOT_DISTINCT:
@@ -362,7 +368,8 @@ ast::ExpressionPtr Converter::convert_subquery(const SubLink& link) {
     case ANY_SUBLINK:
     case ALL_SUBLINK:
       subquery.kind = link.subLinkType == ANY_SUBLINK ? Kind::kAny : Kind::kAll;
-      subquery.operator_name = link.operName == nullptr ? "=" : get_operator_name(link.operName);
+      subquery.operator_name =
+          link.operName == nullptr ? "=" : get_qualified_operator_name(link.operName);
       break;
     default:
       subquery.kind = Kind::kScalar;
