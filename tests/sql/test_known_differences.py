@@ -39,6 +39,10 @@ CASES = {
     "assigned_subquery_of_the_domain": (UNVALIDATED, "UPDATE tickets SET number = (TABLE tickets)"),
     "domain_operator_with_any": (OPERATOR, "SELECT 'A'::code = ANY ('{a}')"),
     "domain_operator_with_using": (OPERATOR, CODES, "SELECT FROM codes JOIN codes y USING (a)"),
+    "domain_operator_with_an_untyped_branch": (
+        OPERATOR,
+        "SELECT 'A'::code = ANY (coalesce(ARRAY['a'::code], '{b}'))",
+    ),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
     "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),
 }

@@ -88,7 +88,15 @@ def test_unimplemented_expression_is_reported_as_such(server_uris, statement):
             connection.execute(statement)
 
 
-@pytest.mark.parametrize("array", ["'{a}'", "ARRAY(SELECT 'a'::code)"])
+@pytest.mark.parametrize(
+    "array",
+    [
+        "'{a}'",
+        "ARRAY(SELECT 'a'::code)",
+        "coalesce(ARRAY['a'::code], '{}')",
+        "CASE WHEN true THEN ARRAY['a'::code] END",
+    ],
+)
 def test_array_comparison_does_not_ignore_an_operator_on_a_domain(server_uris, array):
     with psycopg.connect(server_uris[1]) as connection:
         connection.execute(
@@ -161,3 +169,12 @@ def test_view_that_casts_an_expression_to_its_base_type_uses_the_index(server_ur
         plan = connection.execute("EXPLAIN SELECT * FROM merged_ids").fetchall()
         connection.rollback()
         assert "merged_codes_index" in str(plan)
+
+
+def test_shared_plan_does_not_hide_the_element_domain_of_an_empty_literal(server_uris):
+    with psycopg.connect(server_uris[1], autocommit=True) as connection:
+        connection.execute("CREATE DOMAIN shared_amount AS numeric(6, 2)")
+        query = "SELECT pg_typeof(coalesce(ARRAY[1::shared_amount], '{%d}'))::text"
+        for number in range(5):
+            connection.execute(query % number)
+        assert connection.execute(query.replace("%d", "")).fetchone() == ("shared_amount[]",)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include <absl/functional/function_ref.h>
@@ -110,6 +111,13 @@ ResolvedCall select_overload(
        .hint = fmt::format("Run CREATE EXTENSION \"{}\".", extension)});
 }
 
+// Precondition: `array` has an array type.
+bool is_literal_without_elements(const ResolvedExpression& array) {
+  const auto* constant = array.find_node<resolved::Constant>();
+  return constant != nullptr &&
+         (constant->value.is_null() || constant->value.get_elements().empty());
+}
+
 [[noreturn]] void throw_undefined_cast(TypeId source, TypeId target, ast::Location location) {
   throw_error_at(
       location, sqlstate::kCannotCoerce,
@@ -188,9 +196,21 @@ ValueType coerce_to_common_type(ResolverState& state, ResolvedList& expressions,
   const TypeId type_id = call_with_location(location, [&] {
     return state.context.functions.resolve_common_type(get_types(expressions), construct);
   });
+  const bool has_element_domain = std::ranges::any_of(expressions, [](const ResolvedPtr& value) {
+    return value->type.element_domain_id != kNoObject;
+  });
+  std::optional<ObjectId> element_domain_id;
   for (ResolvedPtr& expression : expressions) {
     state.check_interrupts();
+    const bool is_untyped = expression->type.id == TypeId::kUnknown;
     expression = coerce_implicitly(state, expression, type_id);
+    // An untyped literal takes the element domain of the others, unless it would need a check.
+    if (is_untyped && has_element_domain && is_array_type(type_id)) {
+      state.has_compared_literals = true;  // A shared plan must not take another literal.
+      if (is_literal_without_elements(*expression)) continue;
+    }
+    const ObjectId domain_id = expression->type.element_domain_id;
+    element_domain_id = element_domain_id.value_or(domain_id) == domain_id ? domain_id : kNoObject;
   }
   const TypeModifier modifier = expressions.front()->type.modifier;
   const bool is_shared = std::ranges::all_of(expressions, [&](const ResolvedPtr& expression) {
@@ -198,13 +218,12 @@ ValueType coerce_to_common_type(ResolverState& state, ResolvedList& expressions,
   });
   ValueType type = make_value_type({type_id, is_shared ? modifier : kNoTypeModifier},
                                    derive_collation(expressions));
-  for (const auto member : {&ValueType::domain_id, &ValueType::element_domain_id}) {
-    const ObjectId domain_id = expressions.front()->type.*member;
-    if (std::ranges::all_of(expressions, [&](const ResolvedPtr& value) {
-          return value->type.*member == domain_id;
-        }))
-      type.*member = domain_id;
-  }
+  const ObjectId domain_id = expressions.front()->type.domain_id;
+  if (std::ranges::all_of(expressions, [&](const ResolvedPtr& value) {
+        return value->type.domain_id == domain_id;
+      }))
+    type.domain_id = domain_id;
+  type.element_domain_id = element_domain_id.value_or(kNoObject);
   if (type_id == TypeId::kRecord) type.row_type = unify_row_types(state, expressions);
   return type;
 }
