@@ -137,6 +137,18 @@ void forward_change(const TableDefinition& table, std::span<const Value> new_row
   if (distribution.lock_pair_list(context)) send_change(std::nullopt, table, change, context);
 }
 
+bool forwards_copied_changes(const ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  return !context.is_applying_rows && distribution.is_origin() && !distribution.is_in_ddl() &&
+         distribution.lock_pair_list(context);
+}
+
+void forward_action_progress(const ActionProgress& progress, const ExecutionContext& context) {
+  const std::string value = encode_value(progress);
+  context.distribution->add_row_change(std::nullopt, {.table_id = kNoObject, .new_value = value},
+                                       context);
+}
+
 WritePlanPtr open_written_table(ObjectId table_id, ExecutionContext& context) {
   // The origin's lock on its own copy of the table excludes DDL, which may still be prepared here.
   lock_table(context.access, table_id, LockMode::kRowExclusive);
@@ -206,6 +218,10 @@ void RowBatchApplier::apply_batch(const RowBatch& batch) {
   for (Decoder decoder(batch.changes); !decoder.is_at_end();
        statement->runtime.check_interrupts()) {
     const auto change = decoder.read_value<RowChange>();
+    if (change.table_id == kNoObject) {
+      statement->foreign_keys.apply_progress(decode_value<ActionProgress>(change.new_value));
+      continue;
+    }
     try {
       apply_change(change, statement->writers.get_writer(change.table_id), returned_batch);
     } catch (SqlException& exception) {

@@ -12,6 +12,8 @@
 
 namespace holdfast::sql {
 
+struct ActionProgress;
+
 inline constexpr std::int64_t kMaxRowNumber = (std::int64_t{1} << 48) - 1;
 
 // Precedes each piece of a COPY into `table`. Only the first, which is empty, can change its pair.
@@ -31,6 +33,11 @@ void require_row_owner(const TableDefinition& table, std::span<const Value> row,
 // For any change that this pair makes. `new_row` is empty for a deletion.
 void forward_change(const TableDefinition& table, std::span<const Value> new_row,
                     const RowChange& change, ExecutionContext& context);
+
+// Follows forward_change() for a copied table. Returns whether that has sent the change.
+[[nodiscard]] bool forwards_copied_changes(const ExecutionContext& context);
+// Sends a RowChange without a table, whose value is `progress`. Requires forwards_copied_changes().
+void forward_action_progress(const ActionProgress& progress, const ExecutionContext& context);
 
 // The rest is for the write thread, and checks no privileges, because the origin has.
 

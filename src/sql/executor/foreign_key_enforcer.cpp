@@ -11,6 +11,7 @@
 #include "sql/catalog/harmless_changes.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/distribution/row_forwarding.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/exclusion_check.h"
 #include "sql/executor/fixed_snapshot.h"
@@ -34,6 +35,9 @@ constexpr std::size_t kMaxQueuedCheckCount = 1024;
 
 // Beyond this many rows that actions have updated, any row is assumed to be one of them.
 constexpr std::size_t kMaxActionUpdateCount = 1024;
+
+// The kind of an entry of the action queue that only occupies a position. See ActionProgress.
+constexpr ForeignKeyCheck::Kind kPlaceholderKind = ForeignKeyCheck::Kind::kTriggerEvent;
 
 // Some of the keys that a validation has looked up, in bounded memory.
 class FoundKeySet {
@@ -117,6 +121,12 @@ bool has_user_code(const WritePlan& plan) {
          std::ranges::any_of(plan.table->foreign_keys, sets_default) ||
          std::ranges::any_of(plan.member_plans,
                              [](const auto& entry) { return has_user_code(*entry.second); });
+}
+
+// Returns whether a write can fire a trigger or queue an action.
+bool may_queue_further_work(const WritePlan& plan) {
+  return plan.has_triggers || !plan.referencing_foreign_keys.empty() ||
+         plan.table->is_partitioned();
 }
 
 Value cast_for_assignment(const Value& value, TypeId source_type, const ColumnDefinition& column,
@@ -286,13 +296,8 @@ void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::span<const Val
     return queue_row_conflicts(pending_checks_);
   const std::size_t previous_action_count = pending_actions_.get_row_count();
   if (!old_row.empty()) {
-    for (const BoundForeignKey& foreign_key : plan.referencing_foreign_keys) {
-      // The origin has checked the rows of a copied table, and sends what its actions change.
-      if (runtime_.get_context().is_applying_rows &&
-          foreign_key.referencing_table->shard_column == 0)
-        continue;
-      record_removed_key(foreign_key, old_row, new_row);
-    }
+    for (const BoundForeignKey& foreign_key : plan.referencing_foreign_keys)
+      record_removed_key(*plan.table, foreign_key, old_row, new_row);
   }
   // Only a trigger can observe the turn.
   RowBuffer& queue = plan.has_triggers ? pending_actions_ : pending_checks_;
@@ -338,7 +343,8 @@ void ForeignKeyEnforcer::record_reference(const BoundForeignKey& foreign_key, st
                  queue);
 }
 
-void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
+void ForeignKeyEnforcer::record_removed_key(const TableDefinition& table,
+                                            const BoundForeignKey& foreign_key,
                                             std::span<const Value> old_row,
                                             std::span<const Value> new_row) {
   const ForeignKeyDefinition& definition = *foreign_key.definition;
@@ -359,13 +365,72 @@ void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
     if (is_update) append_stored_value(check.subject, new_row[get_column_index(number)]);
   }
   const ReferentialAction action = is_update ? definition.on_update : definition.on_delete;
-  if (action == ReferentialAction::kNoAction) {
-    schedule_check(definition, check, pending_actions_);
-  } else {
-    if (action != ReferentialAction::kRestrict && !foreign_key.referencing_table->triggers.empty())
-      last_action_indexes_[definition.id] = pending_actions_.get_row_count();
-    pending_actions_.append_row(encode_value(check));
+  const ExecutionContext& context = runtime_.get_context();
+  const bool is_distributed = foreign_key.referencing_table->shard_column != 0;
+  // The origin has checked the rows of a copied table, and sends what its actions change.
+  const bool is_run_by_origin = context.is_applying_rows && !is_distributed;
+  if (action == ReferentialAction::kNoAction &&
+      is_constraint_deferred(definition, runtime_.get_access())) {
+    if (!is_run_by_origin) store_deferred_check(check, runtime_.get_access());
+    return;
   }
+  if (is_run_by_origin) return append_shared_entry({.kind = kPlaceholderKind});
+  if (action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict &&
+      !foreign_key.referencing_table->triggers.empty())
+    last_action_indexes_[definition.id] = pending_actions_.get_row_count();
+  if (table.shard_column != 0 || context.distribution == nullptr) {
+    pending_actions_.append_row(encode_value(check));
+    return;
+  }
+  if (is_distributed && !first_distributed_index_ && forwards_copied_changes(context))
+    first_distributed_index_ = pending_actions_.get_row_count();
+  append_shared_entry(check);
+}
+
+void ForeignKeyEnforcer::append_shared_entry(const ForeignKeyCheck& check) {
+  is_shared_entry_.resize(pending_actions_.get_row_count());
+  is_shared_entry_.push_back(true);
+  pending_actions_.append_row(encode_value(check));
+}
+
+ForeignKeyCheck ForeignKeyEnforcer::take_next_action() {
+  const std::size_t index = next_action_index_++;
+  if (index < is_shared_entry_.size() && is_shared_entry_[index]) ++started_shared_count_;
+  return decode_value<ForeignKeyCheck>(pending_actions_.get_row(index));
+}
+
+bool ForeignKeyEnforcer::has_started_distributed_action() const {
+  return first_distributed_index_ && *first_distributed_index_ < next_action_index_;
+}
+
+void ForeignKeyEnforcer::send_progress(const ActionProgress& progress) {
+  ExecutionContext& context = runtime_.get_context();
+  // The actions follow all rows of the statement, including those in the batch of a single pair.
+  if (sent_shared_count_ == 0) context.distribution->end_row_batches();
+  sent_shared_count_ = progress.shared_entry_count;
+  forward_action_progress(progress, context);
+  if (!progress.appends_barrier) return;
+  append_shared_entry({.kind = kPlaceholderKind});
+  triggers_.record_actions(pending_actions_.get_row_count(), pending_actions_.get_row_count());
+}
+
+void ForeignKeyEnforcer::apply_progress(const ActionProgress& progress) {
+  ObjectUseScope written_tables(runtime_.get_context());
+  runtime_.get_access().advance_command();
+  ++statement_number_;  // A trigger may have changed the definition of an open table.
+  while (started_shared_count_ < progress.shared_entry_count &&
+         next_action_index_ < pending_actions_.get_row_count()) {
+    const ForeignKeyCheck check = take_next_action();
+    // The order of these checks relative to the origin's triggers is unknown, so they run last.
+    if (check.kind == ForeignKeyCheck::Kind::kReferencingRow ||
+        check.kind == ForeignKeyCheck::Kind::kIndexEntry) {
+      pending_checks_.append_row(encode_value(check));
+    } else {
+      run_action(check, written_tables);
+    }
+  }
+  ++statement_number_;
+  if (progress.appends_barrier) append_shared_entry({.kind = kPlaceholderKind});
 }
 
 void ForeignKeyEnforcer::schedule_check(const ForeignKeyDefinition& foreign_key,
@@ -440,6 +505,9 @@ void ForeignKeyEnforcer::finish_statement() {
   // The queued events and actions hold rows and keys of the tables that earlier actions wrote.
   ObjectUseScope written_tables(runtime_.get_context());
   const auto fire_events = [this](std::size_t action_count) {
+    if (has_started_distributed_action() && started_shared_count_ > sent_shared_count_ &&
+        triggers_.has_due_event(action_count))
+      send_progress({.shared_entry_count = started_shared_count_});
     if (!triggers_.fire_events(action_count)) return;
     ++statement_number_;  // A trigger may have changed the definition of an open table.
     runtime_.get_access().advance_command();
@@ -450,9 +518,10 @@ void ForeignKeyEnforcer::finish_statement() {
     ++statement_number_;  // A routine may have changed a table that an early check has opened.
     const std::size_t initial_check_count = pending_checks_.get_row_count();
     // An action may queue further actions.
-    for (std::size_t index = 0; index < pending_actions_.get_row_count(); ++index) {
+    while (next_action_index_ < pending_actions_.get_row_count()) {
+      const std::size_t index = next_action_index_;
       fire_events(index);
-      const auto check = decode_value<ForeignKeyCheck>(pending_actions_.get_row(index));
+      const ForeignKeyCheck check = take_next_action();
       if (is_check_superseded(check, index)) {
         pending_checks_.append_row(encode_value(check));
       } else {
@@ -461,13 +530,17 @@ void ForeignKeyEnforcer::finish_statement() {
       triggers_.queue_statement_events();
     }
     // As in PostgreSQL, the checks of an action's rows follow the triggers of the earlier writes.
-    if (pending_checks_.get_row_count() > initial_check_count)
+    // Those rows may be on another pair.
+    if (pending_checks_.get_row_count() > initial_check_count || has_started_distributed_action())
       fire_events(pending_actions_.get_row_count());
     for (std::size_t index = 0; index < pending_checks_.get_row_count(); ++index) {
       run_check(decode_value<ForeignKeyCheck>(pending_checks_.get_row(index)));
     }
     pending_actions_.clear();
     pending_checks_.clear();
+    next_action_index_ = started_shared_count_ = sent_shared_count_ = 0;
+    is_shared_entry_.clear();
+    first_distributed_index_.reset();
     action_updates_.clear();
     last_action_indexes_.clear();
     revalidated_constraint_ids_.clear();
@@ -610,6 +683,7 @@ bool ForeignKeyEnforcer::lock_reference(const TableDefinition& table,
 }
 
 void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check, ObjectUseScope& written_tables) {
+  if (check.kind == kPlaceholderKind) return;
   if (check.kind == ForeignKeyCheck::Kind::kReferencingRow ||
       check.kind == ForeignKeyCheck::Kind::kIndexEntry)
     return run_check(check);
@@ -636,8 +710,12 @@ void ForeignKeyEnforcer::write_referencing_rows(const ForeignKeyCheck& check,
     return write_referencing_rows(check, written_tables);
   }
   open_writer(table);
+  if (has_started_distributed_action() && constraint->table.shard_column == 0 &&
+      may_queue_further_work(*table.write_plan))
+    send_progress({.shared_entry_count = started_shared_count_, .appends_barrier = true});
 
   const std::size_t earlier_action_count = pending_actions_.get_row_count();
+  const std::size_t earlier_check_count = pending_checks_.get_row_count();
   std::vector<const Constraint*> written_constraints;
   {
     ObjectUseScope use_tables(runtime_.get_context());
@@ -651,7 +729,8 @@ void ForeignKeyEnforcer::write_referencing_rows(const ForeignKeyCheck& check,
     }
     triggers_.finish_action();
   }
-  if (table.write_plan->has_triggers || pending_actions_.get_row_count() > earlier_action_count)
+  if (table.write_plan->has_triggers || pending_actions_.get_row_count() > earlier_action_count ||
+      pending_checks_.get_row_count() > earlier_check_count)
     written_tables.add_written_tables(*table.write_plan);
   if (table.write_plan->has_triggers) {
     ++statement_number_;  // A BEFORE trigger may have changed an open table.

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -25,6 +26,16 @@ namespace holdfast::sql {
 
 class ObjectUseScope;
 class TableWriter;
+
+// Makes the other pairs run their foreign key actions in the origin's order, relative to the writes
+// of its triggers. A *shared entry* of the action queue exists on every pair, in the same order: a
+// removed key of a copied table, or a barrier. The other entries concern the rows of one pair.
+struct ActionProgress {
+  std::uint64_t shared_entry_count = 0;  // Of those that the origin has started in the statement.
+  // The origin is about to write a copied table. The barrier separates the events and entries of
+  // those writes from the entries that earlier actions have queued.
+  bool appends_barrier = false;
+};
 
 // Collects the foreign key work of a statement's writes, and performs it at the statement's end.
 // It takes the locks of the other tables itself. Violations throw 23503.
@@ -48,6 +59,9 @@ class ForeignKeyEnforcer {
   // Runs the actions, the immediate checks and the AFTER triggers, and stores the deferred ones. It
   // advances the command, so no scan of the statement may continue afterwards.
   void finish_statement();
+
+  // On a participant: runs the queued actions up to `progress`, ahead of finish_statement().
+  void apply_progress(const ActionProgress& progress);
 
   // Stores the checks that would fail as if they were deferred. COPY runs them in its last piece,
   // because a later row or an AFTER trigger may satisfy them.
@@ -89,11 +103,17 @@ class ForeignKeyEnforcer {
 
   void record_reference(const BoundForeignKey& foreign_key, std::string_view key,
                         std::span<const Value> row, RowBuffer& queue);
-  void record_removed_key(const BoundForeignKey& foreign_key, std::span<const Value> old_row,
-                          std::span<const Value> new_row);
+  void record_removed_key(const TableDefinition& table, const BoundForeignKey& foreign_key,
+                          std::span<const Value> old_row, std::span<const Value> new_row);
   void schedule_check(const ForeignKeyDefinition& foreign_key, const ForeignKeyCheck& check,
                       RowBuffer& queue);
   void queue_row_conflicts(RowBuffer& queue);
+  void append_shared_entry(const ForeignKeyCheck& check);
+  // Returns the entry at `next_action_index_`, and advances that.
+  ForeignKeyCheck take_next_action();
+  // These two are for the origin. The first is the precondition of the second.
+  [[nodiscard]] bool has_started_distributed_action() const;
+  void send_progress(const ActionProgress& progress);
   // Returns whether an action may have updated the row of `check` since that was queued at
   // `action_index`, or one of its foreign key is pending. An action may then make the row valid.
   bool is_check_superseded(const ForeignKeyCheck& check, std::size_t action_index);
@@ -112,6 +132,13 @@ class ForeignKeyEnforcer {
   // references of updated rows.
   RowBuffer pending_actions_;
   RowBuffer pending_checks_;
+  std::size_t next_action_index_ = 0;
+  // See ActionProgress. The first has the indexes of `pending_actions_`, and may be shorter.
+  std::vector<bool> is_shared_entry_;
+  std::uint64_t started_shared_count_ = 0;
+  std::uint64_t sent_shared_count_ = 0;
+  // The index of the first shared entry that other pairs run for their distributed rows.
+  std::optional<std::size_t> first_distributed_index_;
   std::vector<std::string> row_conflicts_;  // Encoded checks of the row that is being written.
   // By table id and row key: the size of `pending_actions_` at the row's last update by an action.
   std::map<std::pair<ObjectId, std::string>, std::size_t> action_updates_;

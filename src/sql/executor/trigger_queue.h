@@ -61,6 +61,11 @@ class TriggerQueue {
   [[nodiscard]] bool is_in_action() const { return is_in_action_; }
   // Follows the writes of the statement, and those of each action.
   void queue_statement_events();
+  // Returns whether fire_events() would reach an event.
+  [[nodiscard]] bool has_due_event(std::size_t action_count) const {
+    return fired_event_count_ < events_.size() &&
+           events_[fired_event_count_].previous_action_count <= action_count;
+  }
   // Fires the events that follow at most `action_count` actions. Returns whether there were any.
   bool fire_events(std::size_t action_count);
   // Fires the remaining events.

@@ -84,3 +84,21 @@ DELETE FROM depots WHERE id = 4
 INSERT INTO depots VALUES (0); INSERT INTO engines VALUES (2, 0)
 DELETE FROM depots WHERE id = 4
 SELECT * FROM engines ORDER BY id
+-- A trigger cannot remove a table or a foreign key while a check of an action's row is pending.
+CREATE TABLE yards (id int PRIMARY KEY)
+CREATE TABLE shunters (id int PRIMARY KEY, yard int DEFAULT 0 REFERENCES yards ON UPDATE CASCADE ON DELETE SET DEFAULT)
+CREATE FUNCTION run_command() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE current_setting('app.command'); RETURN NULL; END $$
+CREATE TRIGGER later AFTER UPDATE OR DELETE ON yards FOR EACH ROW EXECUTE FUNCTION run_command()
+INSERT INTO yards VALUES (1), (2); INSERT INTO shunters VALUES (1, 1)
+SET app.command = 'TRUNCATE shunters'
+DELETE FROM yards WHERE id = 1
+UPDATE yards SET id = 3 WHERE id = 1
+SET app.command = 'DROP TABLE shunters'
+DELETE FROM yards WHERE id = 1
+SET app.command = 'ALTER TABLE shunters DROP CONSTRAINT shunters_yard_fkey'
+DELETE FROM yards WHERE id = 1
+SELECT * FROM shunters
+-- An action without rows queues no check.
+SET app.command = 'TRUNCATE shunters'
+DELETE FROM yards WHERE id = 2
+SELECT * FROM shunters
