@@ -15,6 +15,7 @@ An action that writes a copied table adds a barrier entry, which orders its trig
 
 **Cost.** One more `RowChange` counts towards the step's transfer limit for each trigger event that follows a distributed action, and for each later action on a copied table that has triggers or partitions or is referenced. Other statements send nothing more.
 
-**Remaining difference.** Another pair checks the references of its new rows after the triggers. So a trigger can satisfy one for which a single pair gives 23503.
+**Remaining difference.** Another pair checks the references of its new rows after the triggers. It does so if the origin has a later check or action. So a trigger can satisfy one for which a single pair gives 23503, as in 38efb546. The stored rows are valid.
+The order of those checks was not changed, because only an earlier refusal would result; the test has an expected failure.
 
 **Test.** `tests/distributed/test_action_order.py`, which also compares generated statements with tables that are not distributed.

@@ -206,3 +206,23 @@ def test_order_survives_takeovers(create_database):
         assert deletion.result(timeout=60).rowcount == 2
         rows = connection.execute("SELECT * FROM bookings ORDER BY id").fetchall()
         assert rows == [(key, 1) for key in range(21, 33)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="another pair checks references after the triggers"
+)
+def test_trigger_cannot_satisfy_an_earlier_check_of_another_pair(database):
+    trigger = """CREATE FUNCTION add_fare() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO fares VALUES (8); RETURN NULL; END';
+        CREATE TRIGGER later AFTER INSERT ON bookings
+            FOR EACH ROW WHEN (NEW.id = 93) EXECUTE FUNCTION add_fare()"""
+    # The row with the missing fare precedes that of the trigger, and rows of each pair follow.
+    insertion = """INSERT INTO bookings SELECT id, CASE id WHEN {} THEN 8 ELSE 1 END
+        FROM generate_series(81, 110) id"""
+    with database.open_connection(prepare_threshold=None) as connection:
+        for key in range(81, 93):
+            statements = [trigger, insertion.format(key)]
+            result = run_statements(
+                connection, format_schema("CASCADE"), statements, is_distributed=True
+            )
+            assert result == "23503"
