@@ -171,6 +171,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
 - [ALTER COLUMN TYPE dropped the implicit casts of columns in a CHECK or an index](bugs/altered-type-drops-operand-casts.md)
 - [After ALTER COLUMN TYPE, IN, BETWEEN and CASE compared in other types than in PostgreSQL](bugs/altered-type-keeps-shorthands.md)
+- [`ANY` and `ALL` ignored the schema of `OPERATOR()`](bugs/any-ignores-operator-schema.md)
 - [The loss of all primaries took a pair's quorum](bugs/arbiters-are-primaries.md)
 - [`archive enable` on a replica reported a missing primary](bugs/archive-enable-on-replica.md)
 - [`holdfast_archive_lag_seconds` started at 0 after a restart](bugs/archive-lag-restarts-at-zero.md)
@@ -270,6 +271,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Both members gave up their roles for WAL that only a slot needed](bugs/damaged-slot-wal-stops-pair.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
 - [`backup --database` and `cluster start --database` failed on a changed database](bugs/database-commands-depend-on-state.md)
+- [A trigger could remove a table while the check of an action's row was pending](bugs/ddl-beside-pending-action-check.md)
 - [DDL with a weak lock took ACCESS EXCLUSIVE on related tables](bugs/ddl-locks-related-tables.md)
 - [DDL on many partitions took quadratic time under its locks](bugs/ddl-on-many-partitions.md)
 - [DDL listed a hierarchy, or resolved an expression, before it had the locks](bugs/ddl-resolved-before-locks.md)
@@ -321,6 +323,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A cancel that overtook its request was lost in a takeover](bugs/early-cancel-lost-in-takeover.md)
 - [A large INSERT accepted a key that its own function had deleted](bugs/early-check-misses-routine-write.md)
 - [Conditions and arguments ran on rows that should not have reached them](bugs/early-evaluation.md)
+- [An untyped empty array removed the element domain of `coalesce` and `CASE`](bugs/empty-array-loses-element-domain.md)
 - [An etcd member without its data voted, and a pair served without acknowledged commits](bugs/empty-etcd-member-votes.md)
 - [Open: after etcd has lost its data, a failure or restart of the spare stops the pair](bugs/empty-etcd-stops-pair.md)
 - [An ended custom setting was empty on one pair and unknown on the others](bugs/ended-setting-differs-between-pairs.md)
@@ -489,7 +492,6 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An open transaction could not commit or prepare on an exhausted disk](bugs/open-transaction-cannot-end-on-exhausted-disk.md)
 - [A subscription stored stale defaults that call a function through an operator](bugs/operator-in-default-is-batched.md)
 - [An operator on a domain was chosen by its base types](bugs/operator-on-domain.md)
-- [The simulator expected an automatic recovery just after the last third voter's removal](bugs/oracle-delays-removed-witness.md)
 - [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
 - [The notices of other pairs never reached the client](bugs/other-pairs-drop-notices.md)
 - [Other pairs ran a routine's DDL and row changes with the settings of the statement's end](bugs/other-pairs-use-final-settings.md)
@@ -569,6 +571,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A reinstated or promoted node shared a machine with another node of its pair](bugs/reinstatement-ignores-placement.md)
 - [Data of an earlier release was not compared after a promotion or a restore](bugs/released-pair-is-never-compared.md)
 - [A removed pair failed a repeated drain-pair and a restore](bugs/removed-pair-fails-commands.md)
+- [A power failure just after the last third voter's removal needs a confirmation](bugs/removed-witness-needs-confirmation.md)
 - [RENAME COLUMN changed the join of a view with NATURAL JOIN](bugs/rename-changes-natural-join-view.md)
 - [After a clock correction, a returning spare reverted a rename](bugs/rename-reverted-after-clock-correction.md)
 - [One failure during a rename left the pair without a primary, and a reused name ended nodes](bugs/rename-with-one-failure.md)
@@ -733,6 +736,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [With a wrong clock, a restored pair reported outcomes for another history's ids](bugs/transaction-ids-repeat-with-wrong-clock.md)
 - [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)
 - [`setval` and `set_config` in a trigger counted only on the first pair](bugs/trigger-effects-stay-on-their-pair.md)
+- [A trigger's writes preceded the foreign key actions of the other pairs](bugs/trigger-precedes-actions-of-other-pairs.md)
 - [A hash join crashed in a build without optimization](bugs/two-classes-with-one-name.md)
 - [The state that moves with a distributed connection had no bound](bugs/unbounded-portable-state.md)
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)

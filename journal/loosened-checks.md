@@ -50,7 +50,7 @@ The same review read each test that a fix had changed or replaced, up to 9660f0c
 `changed_index_functions.18.sql` again: an index predicate whose function is replaced twice. One check allows more than before. The simulator's
 operator now confirms a recovery if a node reports that no other voter ran, because the members then wait instead of trusting old disks. It believed
 that report, so a needless wait of this kind passed the random scenarios. It now also needs the verdict of [`WitnessTracker`](bugs/simulator-confirms-needless-wait.md).
-That oracle now [allows the wait at once](bugs/oracle-delays-removed-witness.md) after the removal of the last running third voter.
+A later change of that oracle, which [excused a wait after a voter's removal](bugs/removed-witness-needs-confirmation.md), was less strict and is undone.
 
 ## Mutations without a recorded check
 
@@ -108,3 +108,13 @@ Another model, which had not written the change, read 145ee45f. `test_statement_
 four (57 MiB) are now within the bound, and `test_statements_of_57_mib_follow_their_connection` asserts that they move. The fifth is the first that exceeds it, and the error and the use of the connection afterwards are asserted as before.
 It was weaker in one respect: five have 72 MiB, so a bound between 64 and 72 MiB, which admits a state that cannot move, would have passed. Four excluded every bound over 57 MiB.
 `test_largest_accepted_state_follows_its_connection` closes that gap: it fills the state in steps of 500 kB until the refusal, and then moves it.
+
+## Tests that were changed after 9ffa87a3
+
+A model that had not written the change read each of these.
+
+| change | verdict |
+|---|---|
+| The setups of `test_slot_space.py` and `test_corruption.py` (7909e7d2) | Kept. They are as strict, and the assertion that the reader suggested was added. |
+| A restore into PostgreSQL uses one job (98be136e) | Kept. [The deadlock is PostgreSQL's](bugs/parallel-restore-into-postgres-deadlocks.md), and restores into Holdfast still use four. |
+| The tests that 280f610b, 6656285a, f899df43 and a00f69f0 changed | Kept. They got shared helpers, more seeds and more parameters. |

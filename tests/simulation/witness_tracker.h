@@ -19,21 +19,20 @@ class WitnessTracker {
   void begin_impairment(const std::vector<std::string>& hosts);
   void end_impairment(const std::vector<std::string>& hosts);
 
-  // Returns whether a primary has run for about 1 s without a third voter or has removed the last
-  // one that ran, and none has since run with one for long enough to store a generation there.
+  // Returns whether a primary has run for about 1 s without a third voter, and none has since run
+  // with one for long enough to store a generation there.
   [[nodiscard]] bool was_primary_unwitnessed() const { return is_unwitnessed_; }
 
  private:
   void sample_nodes();
   [[nodiscard]] bool is_available(const std::string& host) const;
+  [[nodiscard]] bool has_witness(const Configuration& record) const;
 
   SimulatedWorld& world_;
   const SimulatedPair& pair_;
   std::multiset<std::string> impaired_hosts_;
   std::map<std::string, TimePoint> last_failure_times_;  // By host.
-  std::map<std::string, Duration> absence_durations_;    // By host, while it is a voter.
   Duration unwitnessed_duration_{};
-  bool had_primary_ = false;  // At the previous sample.
   bool is_unwitnessed_ = false;
   Timer timer_;
 };

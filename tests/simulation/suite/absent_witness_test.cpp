@@ -95,7 +95,6 @@ TEST_P(RemovedWitnessTest, RecoveryNeedsAConfirmationJustAfterTheRemoval) {
   }
   start_all_but_spare();
   expect_wait_for_operator("no other voter ran", OperatorAction::kConfirmRecovery);
-  EXPECT_TRUE(tracker.was_primary_unwitnessed());
   if (has_old_disks) return;
   confirm_recovery();
   EXPECT_THAT(list_sales(), ::testing::ElementsAre(1));
