@@ -296,6 +296,18 @@ bool is_movable(const Session& session) {
           (!session.handle->get_summary().has_locks && !has_uncommitted_work(session)));
 }
 
+void check_portable_size(const Session& session, std::size_t settings_size) {
+  if (!session.distribution || !session.identity->is_routed) return;
+  const std::size_t size = session.statements.get_memory_size() +
+                           session.portals.get_memory_size() +
+                           session.savepoints.get_memory_size() + settings_size;
+  if (size <= kMaxPortableSize) return;
+  throw_sql_error(sqlstate::kProgramLimitExceeded,
+                  fmt::format("the settings, savepoints, prepared statements and portals of the "
+                              "session would have {} bytes, but at most {} can move between pairs",
+                              size, kMaxPortableSize));
+}
+
 }  // namespace
 
 void append_login_directives(std::string& output, const SessionState& session) {
@@ -307,16 +319,19 @@ void append_login_directives(std::string& output, const SessionState& session) {
 }
 
 void check_portable_growth(const Session& session, std::size_t added_size) {
-  if (!session.distribution || !session.identity->is_routed) return;
+  if (!session.distribution) return;
   // A transaction also has the settings of its start.
-  const std::size_t size =
-      session.statements.get_memory_size() + session.portals.get_memory_size() +
-      session.savepoints.get_memory_size() + 2 * session.settings->get_memory_size() + added_size;
-  if (size <= kMaxPortableSize) return;
-  throw_sql_error(sqlstate::kProgramLimitExceeded,
-                  fmt::format("the settings, savepoints, prepared statements and portals of the "
-                              "session would have {} bytes, but at most {} can move between pairs",
-                              size, kMaxPortableSize));
+  check_portable_size(session, 2 * session.settings->get_memory_size() + added_size);
+}
+
+void check_portable_settings(const Session& session, std::size_t new_size) {
+  if (!session.distribution) return;
+  const TransactionState& transaction = *session.transaction;
+  if (transaction.block_state == BlockState::kExplicit) {
+    new_size += transaction.initial_settings ? transaction.initial_settings->get_memory_size()
+                                             : session.settings->get_memory_size();
+  }
+  check_portable_size(session, new_size);
 }
 
 std::string export_context(Session& session) {

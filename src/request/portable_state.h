@@ -16,6 +16,9 @@ void append_login_directives(std::string& output, const SessionState& session);
 
 // Throws 54000 if the state of a routed session, with `added_size` more bytes, could not move.
 void check_portable_growth(const Session& session, std::size_t added_size);
+// Likewise, if a statement's settings grow to `new_size` bytes. Those of the transaction's start
+// count only in a transaction block.
+void check_portable_settings(const Session& session, std::size_t new_size);
 
 // Returns the signed context. Appends the profile to the step's output if the gateway lacks it.
 std::string export_context(Session& session);

@@ -18,6 +18,15 @@ SqlError make_missing_block_error(std::string_view command_name) {
           fmt::format("{} can only be used in transaction blocks", command_name)};
 }
 
+// Returns the size of the latest savepoints, which their map counts only once they are mirrored.
+std::size_t get_unmirrored_savepoint_size(const Session& session) {
+  const auto& slots = session.savepoints.get_slots();
+  std::size_t size = 0;
+  for (auto slot = slots.rbegin(); slot != slots.rend() && slot->second.memory_size == 0; ++slot)
+    size += slot->second.value.settings.get_memory_size();
+  return size;
+}
+
 }  // namespace
 
 void TransactionBlock::start_if_idle() {
@@ -68,7 +77,8 @@ void TransactionBlock::check_late_modes(const sql::TransactionModes& modes,
 void TransactionBlock::create_savepoint(const std::string& name) {
   require_block("SAVEPOINT", false);
   session_.check_new_object(session_.savepoints.get_slots().size(), "savepoints");
-  check_portable_growth(session_, session_.settings->get_memory_size());
+  check_portable_growth(
+      session_, session_.settings->get_memory_size() + get_unmirrored_savepoint_size(session_));
   session_.savepoints.edit(++session_.counters.edit().savepoint_count) = {
       name, session_.handle->get_next_write_id(), session_.settings->assigned,
       session_.transaction->is_read_only};

@@ -14,12 +14,15 @@ def prepare_statements(connection, first_number, count, text_size):
         connection.execute(f"PREPARE p{number} AS SELECT {number} /* {'x' * text_size} */ + 1")
 
 
-def test_savepoint_is_refused_before_the_state_is_too_large_to_move(database):
+@pytest.mark.parametrize("setting_count", [100, 10])
+def test_savepoint_is_refused_before_the_state_is_too_large_to_move(database, setting_count):
     with database.open_connection() as connection:
-        settings = "".join(f"SET LOCAL app.v{index} = '{'x' * 60_000}';" for index in range(100))
+        settings = "".join(
+            f"SET LOCAL app.v{index} = '{'x' * 60_000}';" for index in range(setting_count)
+        )
         connection.execute("BEGIN;" + settings)
         with pytest.raises(errors.ProgramLimitExceeded, match="can move between pairs"):
-            connection.execute("SAVEPOINT a;" * 15)
+            connection.execute("SAVEPOINT a;" * (1500 // setting_count))
         connection.execute("ROLLBACK TO a")
         assert query_value(connection, "SELECT count(*) FROM seats") > 0
         connection.execute("ROLLBACK")
@@ -72,8 +75,6 @@ def test_connection_outlasts_large_settings_from_set_config(create_database):
     statement = """SELECT count(set_config('app.v' || n, repeat(%s, 60000), false))
         FROM generate_series(1, %s) n"""
     with database.open_connection() as connection:
-        with pytest.raises(errors.ProgramLimitExceeded, match="can move between pairs"):
-            connection.execute(statement, ["x", 600])
         connection.execute(statement, ["x", 500])
         # The transaction keeps the settings of its start beside the new ones.
         with connection.transaction():
@@ -81,3 +82,18 @@ def test_connection_outlasts_large_settings_from_set_config(create_database):
             for key in 2 * database.keys:
                 connection.execute(f"SELECT FROM seats WHERE service_id = {key}")
         assert query_value(connection, "SHOW app.v500") == "y" * 60000
+
+
+def test_set_config_counts_the_settings_twice_only_in_a_transaction_block(database):
+    statement = """SELECT count(set_config('app.v' || n, repeat(%s, 60000), false))
+        FROM generate_series(1, 600) n"""
+    with database.open_connection() as connection:
+        connection.prepare_threshold = None
+        for letter in "xy":
+            connection.execute(statement, [letter])
+        with pytest.raises(errors.ProgramLimitExceeded, match="can move between pairs"):
+            with connection.transaction():
+                connection.execute(statement, ["z"])
+        for key in database.keys:
+            query = f"SELECT max(current_setting('app.v600')) FROM seats WHERE service_id = {key}"
+            assert query_value(connection, query) == "y" * 60000
