@@ -21,6 +21,13 @@ A name that only some pairs have changed is omitted, so a routine may still cach
 
 **Cost.** The origin copies the gathered rows once more if a fragment has read a setting.
 
+**Two regressions,** found by an independent tester (a model). Both gave a needless 0A000.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A cursor with date arithmetic failed after `SET extra_float_digits`. | Every stable built-in function counted as a read of six settings. | The types of its arguments and result select them. | `test_cursor_allows_changes_of_the_settings_that_it_does_not_read` |
+| A routine read only a value that it had assigned, by `set_config` or its `SET` clause. | Every `current_setting` was recorded. | A read that follows the fragment's own assignment is not. | `test_routine_reads_the_setting_that_it_has_assigned`, `test_routine_of_a_cursor_reads_its_set_clause` |
+
 **Still open.** Those cursors get 0A000 where one pair answers. A built-in function within a routine of a fragment, such as a cast that reads the time zone, is not recorded, and keeps the old value.
 
 **Tests.** `test_condition_reads_the_setting_of_a_stable_routine`, `test_condition_reads_the_time_zone_of_a_stable_routine`, `test_indirect_change_by_a_stable_routine_is_refused`, `test_cursor_never_filters_by_an_outdated_setting`.

@@ -11,6 +11,7 @@
 #include "sql/catalog/event_triggers.h"
 #include "sql/catalog/routines.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/distribution/setting_reads.h"
 #include "sql/executor/evaluator.h"
 #include "sql/functions/routine_calls.h"
 #include "sql/resolved/deparser.h"
@@ -30,19 +31,24 @@ std::size_t estimate_size(std::string_view text) {
 // Applies the SET clauses of a routine during its lifetime.
 class SettingScope {
  public:
-  SettingScope(const sql::RoutineDefinition& routine, sql::SessionServices& session)
-      : session_(session) {
-    for (const auto& [name, value] : routine.settings)
-      replaced_values_.emplace_back(name, session.exchange_local_setting(name, value));
+  SettingScope(const sql::RoutineDefinition& routine, const sql::ExecutionContext& context)
+      : context_(context) {
+    for (const auto& [name, value] : routine.settings) {
+      replaced_values_.emplace_back(name, context.session.exchange_local_setting(name, value));
+      if (sql::record_setting_assignment(name, context)) recorded_names_.push_back(name);
+    }
   }
   SettingScope(const SettingScope&) = delete;
   SettingScope& operator=(const SettingScope&) = delete;
   ~SettingScope() {
-    for (auto& [name, value] : replaced_values_) session_.exchange_local_setting(name, value);
+    for (auto& [name, value] : replaced_values_)
+      context_.session.exchange_local_setting(name, value);
+    for (const std::string& name : recorded_names_) sql::forget_setting_assignment(name, context_);
   }
 
  private:
-  sql::SessionServices& session_;
+  const sql::ExecutionContext& context_;
+  std::vector<std::string> recorded_names_;
   std::vector<std::pair<std::string, std::optional<std::string>>> replaced_values_;
 };
 
@@ -162,7 +168,7 @@ Value RoutineRuntime::call_routine(sql::ObjectId routine_id, sql::Arguments argu
   }
   if (definition.is_strict && std::ranges::any_of(arguments, &Value::is_null)) return {};
   start_lock_group(definition, context);
-  const SettingScope settings(definition, context.session);
+  const SettingScope settings(definition, context);
   Interpreter interpreter(*this, routine, context);
   interpreter.set_arguments(arguments);
   return interpreter.run_program();
@@ -178,7 +184,7 @@ Value RoutineRuntime::call_trigger(const sql::TriggerCall& call, ExecutionContex
   const CompiledPtr routine =
       get_compiled_routine(trigger.routine_id, {.trigger_table_id = call.table.id}, context);
   start_lock_group(*routine->definition, context);
-  const SettingScope settings(*routine->definition, context.session);
+  const SettingScope settings(*routine->definition, context);
   Interpreter interpreter(*this, routine, context);
   interpreter.get_context().trigger = &call;
   interpreter.set_variable(kNew, call.new_row);
@@ -201,7 +207,7 @@ Value RoutineRuntime::call_trigger(const sql::TriggerCall& call, ExecutionContex
 
 void RoutineRuntime::call_event_trigger(sql::ObjectId routine_id, ExecutionContext& context) {
   const CompiledPtr routine = get_compiled_routine(routine_id, {}, context);
-  const SettingScope settings(*routine->definition, context.session);
+  const SettingScope settings(*routine->definition, context);
   Interpreter interpreter(*this, routine, context);
   interpreter.set_variable(TriggerVariable::kEvent,
                            Value::from_string(context.event_trigger->event));
@@ -241,7 +247,7 @@ void RoutineRuntime::check_body(const sql::RoutineDefinition& routine, Execution
     parse_program(routine, [&] { context.access.check_interrupts(); });
     return;
   }
-  const SettingScope settings(routine, context.session);
+  const SettingScope settings(routine, context);
   const CompiledPtr compiled = compile_as_callee(
       std::make_shared<const sql::RoutineDefinition>(routine), {argument_types}, context);
   if (routine.language == sql::RoutineLanguage::kSql)

@@ -475,3 +475,69 @@ def test_routine_of_a_cursor_reads_the_time_zone_of_its_first_fetch(connection):
         SET timezone = 'Asia/Tokyo'"""
     )
     assert query_column(connection, "FETCH ALL FROM numbers") == [2] * 60
+
+
+TIME = "(timestamptz '2020-01-01 20:00+00' + seat * interval '1 s')"
+
+
+@pytest.mark.parametrize(
+    "condition, read_names",
+    [
+        (f"{TIME} < now() - interval '1 hour'", ["timezone"]),
+        (f"{TIME}::date < current_date", ["timezone"]),
+        (f"extract(day FROM {TIME}) > 0", ["timezone"]),
+        (f"{TIME}::text <> ''", ["timezone", "datestyle"]),
+        ("concat(seat, 'a') <> ''", []),
+        ("concat(seat * interval '1 s') <> ''", ["intervalstyle"]),
+        ("concat(seat::float8) <> ''", ["extra_float_digits"]),
+    ],
+)
+def test_cursor_allows_changes_of_the_settings_that_it_does_not_read(
+    connection, condition, read_names
+):
+    values = {
+        "timezone": "Asia/Tokyo",
+        "datestyle": "ISO, DMY",
+        "intervalstyle": "iso_8601",
+        "extra_float_digits": "0",
+    }
+    refused_names = []
+    for name, value in values.items():
+        connection.execute(
+            f"""BEGIN; DECLARE numbers CURSOR FOR SELECT seat FROM seats WHERE {condition}
+                ORDER BY service_id; SET {name} = '{value}'"""
+        )
+        try:
+            assert connection.execute("FETCH ALL FROM numbers").rowcount == SEAT_COUNT
+        except errors.FeatureNotSupported:
+            refused_names.append(name)
+        connection.execute("ROLLBACK")
+    assert refused_names == read_names
+
+
+def test_routine_reads_the_setting_that_it_has_assigned(connection):
+    connection.execute(
+        """CREATE FUNCTION parse_bound(value int) RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM set_config('app.bound', value::text, true);
+            RETURN current_setting('app.bound')::int; END $$"""
+    )
+    query = "SELECT parse_bound(100), (SELECT count(*) FROM seats WHERE seat = parse_bound(5))"
+    assert connection.execute(query).fetchall() == [(100, 60)]
+
+
+def test_routine_of_a_cursor_reads_its_set_clause(database, connection):
+    connection.execute(
+        """CREATE FUNCTION get_bound() RETURNS int STABLE LANGUAGE plpgsql SET app.bound = '5'
+            AS $$ BEGIN RETURN current_setting('app.bound')::int; END $$"""
+    )
+    declaration = "DECLARE {} CURSOR FOR SELECT seat FROM seats WHERE seat = {} ORDER BY service_id"
+    connection.execute("SET app.bound = 0; BEGIN")
+    connection.execute(f"UPDATE seats SET owner = 'Ada' WHERE service_id = {database.keys[0]}")
+    connection.execute(declaration.format("own", "get_bound()"))
+    connection.execute(
+        declaration.format("mixed", "get_bound() - current_setting('app.bound')::int")
+    )
+    connection.execute("SET LOCAL app.bound = 1")
+    assert query_column(connection, "FETCH ALL FROM own") == [5] * 60
+    with pytest.raises(errors.FeatureNotSupported, match="changing a setting"):
+        connection.execute("FETCH ALL FROM mixed")

@@ -253,3 +253,103 @@ def test_after_trigger_sees_the_count_of_all_before_triggers(database):
         create_trigger(connection, INCREMENT.format(False))
         add_after_trigger(connection, "ASSERT current_setting('app.count') = '60'")
         connection.execute(f"SET app.count = 0; {KEYLESS_UPDATE}")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE seats SET owner = (SELECT current_setting('app.count')) WHERE seat = 1",
+        "UPDATE seats SET owner = '0' WHERE seat = 1 AND current_setting('app.count') = '0'",
+        "UPDATE seats SET owner = '0' WHERE seat = 1 AND (SELECT get_count()) = '0'",
+        """WITH start AS MATERIALIZED (SELECT current_setting('app.count') AS value)
+            UPDATE seats SET owner = value FROM start WHERE seat = 1""",
+        "UPDATE seats SET owner = value FROM get_count() value WHERE seat = 1",
+    ],
+    ids=["subquery", "condition", "routine", "cte", "from"],
+)
+def test_value_that_is_read_once_precedes_all_triggers(connection, statement):
+    create_trigger(connection, INCREMENT.format(False))
+    connection.execute(
+        """SET app.count = 0; CREATE OR REPLACE FUNCTION get_count() RETURNS text STABLE
+            LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting('app.count'); END $$""",
+        prepare=False,
+    )
+    assert connection.execute(statement).rowcount == 60
+    assert query_column(connection, "SELECT owner FROM seats WHERE seat = 1") == ["0"] * 60
+
+
+@pytest.mark.parametrize("is_before_local", [False, True])
+@pytest.mark.parametrize("is_after_local", [False, True])
+def test_after_trigger_clears_what_before_triggers_assign(
+    connection, is_before_local, is_after_local
+):
+    create_trigger(connection, INCREMENT.format(is_before_local))
+    add_after_trigger(connection, f"PERFORM set_config('app.count', '-1', {is_after_local})")
+    connection.execute("SET app.count = 0")
+    with connection.transaction():
+        assert connection.execute(KEYLESS_UPDATE).rowcount == 60
+        assert query_value(connection, "SHOW app.count") == "-1"
+    expected_count = -1 if not is_after_local else 0 if is_before_local else 60
+    assert query_value(connection, "SHOW app.count") == str(expected_count)
+
+
+RUNS_IN_PARALLEL = pytest.mark.xfail(
+    raises=AssertionError, reason="the pairs run the triggers in parallel", strict=True
+)
+
+
+@pytest.mark.parametrize("timing", [pytest.param("BEFORE", marks=RUNS_IN_PARALLEL), "AFTER"])
+def test_trigger_counts_all_rows_if_the_condition_reads_a_setting(connection, timing):
+    (create_trigger if timing == "BEFORE" else add_after_trigger)(
+        connection, INCREMENT.format(False)
+    )
+    connection.execute("SET app.count = 0; SET app.seat = 1", prepare=False)
+    connection.execute(
+        "UPDATE seats SET owner = 'Ada' WHERE seat = current_setting('app.seat')::int"
+    )
+    assert query_value(connection, "SHOW app.count") == "60"
+
+
+@RUNS_IN_PARALLEL
+def test_trigger_counts_all_rows_in_a_builtin_setting(connection):
+    create_trigger(connection, INCREMENT.format(False).replace("app.count", "application_name"))
+    connection.execute(f"SET application_name = '0'; {KEYLESS_UPDATE}", prepare=False)
+    assert query_value(connection, "SHOW application_name") == "60"
+
+
+@RUNS_IN_PARALLEL
+def test_deferred_trigger_counts_all_rows_in_a_setting(connection):
+    create_trigger(connection, INCREMENT.format(True))
+    connection.execute(
+        """DROP TRIGGER effect ON seats; SET app.count = 0;
+        CREATE CONSTRAINT TRIGGER effect AFTER UPDATE ON seats INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION run_effect()""",
+        prepare=False,
+    )
+    with connection.transaction():
+        connection.execute(KEYLESS_UPDATE)
+        connection.execute("SET CONSTRAINTS ALL IMMEDIATE")
+        assert query_value(connection, "SHOW app.count") == "60"
+
+
+@RUNS_IN_PARALLEL
+def test_trigger_that_calls_setval_counts_all_rows_in_a_setting(connection):
+    create_trigger(connection, f"PERFORM setval('trigger_ids', 5); {INCREMENT.format(False)}")
+    connection.execute(f"SET app.count = 0; {KEYLESS_UPDATE}", prepare=False)
+    assert query_value(connection, "SHOW app.count") == "60"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an override cannot be NULL", strict=True)
+def test_setting_that_an_after_trigger_defines_is_null_for_all_rows(connection):
+    add_after_trigger(connection, "PERFORM set_config('app.done', '1', true)")
+    update = f"{KEYLESS_UPDATE} AND current_setting('app.done', true) IS NULL"
+    assert connection.execute(update).rowcount == 60
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an equal value leaves no override", strict=True)
+def test_after_trigger_that_assigns_the_present_value_follows_later_pairs(database, connection):
+    create_trigger(connection, restrict_to_key(database.keys[1], "SET app.flag = 'on'"))
+    add_after_trigger(connection, restrict_to_key(database.keys[0], "SET app.flag = 'off'"))
+    connection.execute("SET app.flag = 'off'")
+    connection.execute(KEYLESS_UPDATE)
+    assert query_value(connection, "SHOW app.flag") == "off"

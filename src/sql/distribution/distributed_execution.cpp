@@ -334,7 +334,10 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
         throw_different_binding();
     };
     check_binding();
-    const absl::Cleanup reset_callback = [&] { context.distribution->on_rows_written = nullptr; };
+    const absl::Cleanup reset_callback = [&] {
+      context.distribution->on_rows_written = nullptr;
+      context.distribution->read_setting_names = nullptr;
+    };
     if (is_sequential_write(operations) && !repetition.is_nested) {
       context.distribution->on_rows_written = [&](ExecutionContext& statement_context) {
         override_applier.finish_row_phase(statement_context);
@@ -343,6 +346,7 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
     DiscardingSink sink;
     const ExecutionResult execution =
         execute_statement(statement, repetition.parameter_types, parameters, {}, context, sink);
+    override_applier.check_after_trigger_reads();
     if (choices.copied_value_hash != repetition.choices.copied_value_hash) {
       throw_not_distributable(
           "filling a column of a copied table with values that differ between pairs",

@@ -11,7 +11,9 @@
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/distribution/setting_reads.h"
 #include "sql/functions/routine_calls.h"
+#include "sql/types/type_info.h"
 
 namespace holdfast::sql {
 namespace {
@@ -23,7 +25,49 @@ struct SettingReads {
   std::set<std::int64_t> callees;
 };
 
-void add_function_reads(const Function& function, SettingReads& reads) {
+// Adds the settings that a built-in function may read for a value of `type`.
+void add_type_reads(TypeId type, bool converts_text, SettingNames& names) {
+  const TypeInfo* info = find_type_info(type);
+  switch (info != nullptr ? info->category : TypeCategory::kUserDefined) {
+    case TypeCategory::kBoolean:
+    case TypeCategory::kString:
+      break;
+    case TypeCategory::kNumeric:
+      if (converts_text && info->family == TypeFamily::kFloat) names.insert("extra_float_digits");
+      break;
+    case TypeCategory::kDateTime:
+      names.insert("timezone");
+      if (converts_text) names.insert("datestyle");
+      break;
+    case TypeCategory::kTimespan:
+      if (converts_text) names.insert("intervalstyle");
+      break;
+    default:
+      names.insert(
+          {"timezone", "datestyle", "intervalstyle", "extra_float_digits", "bytea_output"});
+  }
+}
+
+void add_format_reads(const Expression& call, SettingNames& names) {
+  // Their strings are units, zones or explicit formats.
+  constexpr auto kFormatlessNames = std::to_array<std::string_view>(
+      {"extract", "date_part", "date_trunc", "timezone", "to_char", "to_date", "to_timestamp"});
+  std::vector<TypeId> types{call.type_id};
+  for (const ExpressionPtr& argument : call.arguments) types.push_back(argument->type_id);
+  const auto may_contain_text = [](TypeId type) {
+    const TypeInfo* info = find_type_info(type);
+    return info == nullptr ||
+           (info->category != TypeCategory::kBoolean && info->category != TypeCategory::kNumeric &&
+            info->category != TypeCategory::kDateTime && info->category != TypeCategory::kTimespan);
+  };
+  const bool converts_text = std::ranges::any_of(types, may_contain_text) &&
+                             std::ranges::count(kFormatlessNames, call.function->name) == 0;
+  names.insert("default_text_search_config");  // Also for may_read_settings().
+  for (const TypeId type : types) add_type_reads(type, converts_text, names);
+}
+
+void add_function_reads(const Expression& call, SettingReads& reads) {
+  const Function& function = *call.function;
   constexpr auto kIndependentNames =
       std::to_array<std::string_view>({"now", "transaction_timestamp", "statement_timestamp"});
   const std::string_view name = function.name;
@@ -36,8 +80,7 @@ void add_function_reads(const Function& function, SettingReads& reads) {
              name.starts_with("to_reg")) {
     reads.names.insert("search_path");
   } else if (std::ranges::count(kIndependentNames, name) == 0) {
-    reads.names.insert({"timezone", "datestyle", "intervalstyle", "extra_float_digits",
-                        "bytea_output", "default_text_search_config"});
+    add_format_reads(call, reads.names);
   }
 }
 
@@ -45,7 +88,7 @@ void add_expression_reads(const Expression& expression, SettingReads& reads) {
   if (expression.volatility == Volatility::kImmutable) return;
   check_stack_depth();
   if (expression.function != nullptr && expression.function->volatility == Volatility::kStable) {
-    add_function_reads(*expression.function, reads);
+    add_function_reads(expression, reads);
     if (is_routine_caller(*expression.function) && !expression.arguments.empty()) {
       const Expression& callee = *expression.arguments[0];
       if (callee.kind == ExpressionKind::kConstant &&
@@ -177,8 +220,10 @@ SettingNames list_implicit_settings(BoundQuery& query) { return find_setting_rea
 
 SettingOverrides read_setting_values(const SettingNames& names, const ExecutionContext& context) {
   SettingOverrides settings;
-  for (const std::string& name : names)
-    settings.values[name] = context.session.get_setting(name).value_or("");
+  for (const std::string& name : names) {
+    if (!name.starts_with(kAssignmentPrefix))
+      settings.values[name] = context.session.get_setting(name).value_or("");
+  }
   return settings;
 }
 

@@ -5,9 +5,11 @@
 
 #include <algorithm>
 
+#include "common/fiber.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/functions/routine_calls.h"
 
 namespace holdfast::sql {
 namespace {
@@ -36,10 +38,44 @@ bool may_run_routine(const PreparedPlan& plan) {
          });
 }
 
+bool may_read_custom_setting(const Expression& expression) {
+  if (expression.volatility == Volatility::kImmutable) return false;
+  check_stack_depth();
+  const Function* function = expression.function;
+  return (function != nullptr && function->volatility != Volatility::kImmutable &&
+          (is_routine_caller(*function) || function->name == "current_setting")) ||
+         std::ranges::any_of(expression.arguments, [](const ExpressionPtr& argument) {
+           return may_read_custom_setting(*argument);
+         });
+}
+
+bool may_change_setting_between_rows(const BoundStatement& statement) {
+  const auto* update = std::get_if<UpdateNode>(&statement.query->write);
+  const auto* deletion = std::get_if<DeleteNode>(&statement.query->write);
+  return statement.changes_settings ||
+         (update != nullptr && update->write_plan->may_change_rows_early) ||
+         (deletion != nullptr && deletion->write_plan->may_change_rows_early);
+}
+
 }  // namespace
 
+bool may_keep_initial_setting(BoundStatement& statement) {
+  if (!may_change_setting_between_rows(statement)) return false;
+  bool has_read = false;
+  const auto find_read = [&](ExpressionPtr& value) { has_read |= may_read_custom_setting(*value); };
+  // The assignments and the checks of the written row are evaluated for each row.
+  visit_expressions(*statement.query->from, find_read);
+  std::ranges::for_each(statement.query->conditions, find_read);
+  for (const BoundCtePtr& cte : statement.ctes) visit_expressions(*cte->query, find_read);
+  for (const BoundSubquery& subquery : statement.subqueries)
+    visit_expressions(*subquery.query, find_read);
+  return has_read;
+}
+
 void choose_write_order(const PreparedPlan& plan, ExecutionContext& context) {
-  if (!context.distribution->has_operations() || !may_run_routine(plan)) return;
+  if (!context.distribution->has_operations() || plan.get_route().needs_initial_settings ||
+      !may_run_routine(plan))
+    return;
   // A routine may call any other, and fire any trigger.
   const auto is_setter = [&](const RoutinePtr& routine) {
     context.access.check_interrupts();
@@ -72,17 +108,23 @@ void OverrideApplier::finish_row_phase(ExecutionContext& context) {
   std::erase_if(replacements_, [&](const auto& entry) {
     const auto& [name, replacement] = entry;
     if (name.find('.') == std::string::npos) return false;
-    if (session_.get_setting(name) != replacement.value) {
-      throw_not_distributable(
-          "changing a setting both before and after the rows of a write without a shard key",
-          "Name the key, or change \"" + name + "\" only in BEFORE or only in AFTER triggers.");
-    }
+    if (session_.get_setting(name) != replacement.value) conflicting_names_.insert(name);
     session_.exchange_local_setting(name, replacement.previous_local_value);
-    // The row phase may have assigned the override's value to the session.
+    // The row phase may have assigned a value to the session.
     if (session_.get_setting(name) != replacement.previous_value)
       context.set_setting(name, replacement.previous_value, /*is_local=*/false);
     return true;
   });
+  if (!conflicting_names_.empty()) distribution.read_setting_names = &read_names_;
+}
+
+void OverrideApplier::check_after_trigger_reads() const {
+  for (const std::string& name : conflicting_names_) {
+    if (!read_names_.contains(name)) continue;
+    throw_not_distributable(
+        "changing a setting both before and after the rows of a write without a shard key",
+        "Name the key, or change \"" + name + "\" only in BEFORE or only in AFTER triggers.");
+  }
 }
 
 }  // namespace holdfast::sql

@@ -10,12 +10,19 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
+#include "sql/binder/bound_query.h"
 #include "sql/cache/plan_cache.h"
 
 namespace holdfast::sql {
+
+// Returns whether the row phase of the write `statement` may change a setting that the statement
+// reads only once, before its first row, as in a subquery or an index bound. A later pair would
+// read the changed value, so such a write is not sequential.
+[[nodiscard]] bool may_keep_initial_setting(BoundStatement& statement);
 
 // For the origin. Makes the write `plan` sequential if it needs that.
 void choose_write_order(const PreparedPlan& plan, ExecutionContext& context);
@@ -29,9 +36,12 @@ class OverrideApplier {
   explicit OverrideApplier(SessionServices& session) : session_(session) {}
 
   void apply_overrides(const SettingOverrides& overrides);
-  // Marks the end of the row phase, and removes the overrides of custom settings. Throws 0A000 if
-  // the row phase has changed one, because an earlier pair's AFTER trigger has changed it too.
+  // Marks the end of the row phase, and removes the overrides of custom settings. It may point
+  // DistributionContext::read_setting_names at a member, until the caller resets that.
   void finish_row_phase(ExecutionContext& context);
+  // Throws 0A000 if the AFTER triggers have read a setting that both the row phase and an earlier
+  // pair's AFTER triggers have changed.
+  void check_after_trigger_reads() const;
 
  private:
   struct Replacement {
@@ -42,6 +52,8 @@ class OverrideApplier {
 
   SessionServices& session_;
   std::map<std::string, Replacement> replacements_;
+  std::set<std::string> conflicting_names_;  // Those that both have changed.
+  std::set<std::string> read_names_;         // Since the end of the row phase.
 };
 
 }  // namespace holdfast::sql

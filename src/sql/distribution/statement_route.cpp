@@ -10,6 +10,7 @@
 #include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/key_facts.h"
 #include "sql/distribution/local_objects.h"
+#include "sql/distribution/sequential_write.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/row_format.h"
 #include "sql/planner/plan.h"
@@ -272,6 +273,8 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
       std::holds_alternative<InsertNode>(statement.query->write) && !has_writing_cte(statement);
   route.is_plain_scan = is_plain_scan(statement);
   route.is_partitionable_write = is_partitionable_write(statement, access);
+  route.needs_initial_settings =
+      route.is_partitionable_write && may_keep_initial_setting(statement);
   if (const auto* deletion = std::get_if<DeleteNode>(&statement.query->write))
     route.written_table = deletion->write_plan->table;
   if (const auto* update = std::get_if<UpdateNode>(&statement.query->write)) {

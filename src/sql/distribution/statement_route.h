@@ -40,6 +40,7 @@ struct StatementRoute {
   // Of such a write: its table, and the columns that an UPDATE assigns.
   TablePtr written_table;
   std::optional<std::vector<ColumnNumber>> assigned_columns;
+  bool needs_initial_settings = false;  // See may_keep_initial_setting().
 };
 
 // Must precede the planning of `statement`.

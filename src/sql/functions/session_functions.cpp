@@ -1,13 +1,12 @@
 // Functions of the session, the clock, the random source and the server.
 
-#include <absl/strings/ascii.h>
-
 #include <cmath>
 
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/distribution/branch_gate.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/distribution/setting_reads.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/types/datetime.h"
@@ -75,9 +74,7 @@ double generate_fraction(const CallContext& context) {
 
 Value get_setting(Arguments arguments, const CallContext& context) {
   const std::string_view name = arguments[0].get_string();
-  if (const DistributionContext* distribution = context.execution->distribution;
-      distribution != nullptr && distribution->read_setting_names != nullptr)
-    distribution->read_setting_names->insert(absl::AsciiStrToLower(std::string(name)));
+  record_setting_read(name, *context.execution);
   if (const auto value = context.execution->session.get_setting(name))
     return Value::from_string(*value);
   if (arguments.size() > 1 && arguments[1].is_true()) return {};
@@ -94,6 +91,7 @@ Value set_setting(Arguments arguments, const CallContext& context) {
                                  arguments[2].is_true());
   if (DistributionContext* distribution = context.execution->distribution)
     distribution->recheck_shard_keys(*context.execution);
+  record_setting_assignment(arguments[0].get_string(), *context.execution);
   return get_setting(arguments.first(1), context);
 }
 
