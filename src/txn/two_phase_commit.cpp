@@ -36,6 +36,22 @@ void check_prepared_memory(TransactionManager& manager, SessionId session_id) {
   if (prepared_size > limit / 2) budget.check_growth("set of prepared transactions", prepared_size);
 }
 
+// Throws 53100 if a disk is exhausted and prepared transactions, with `added_size` more bytes of
+// locks, would store over 1/32 of its reserve. Their start times do not bound that sum.
+void check_prepared_space(const VersionStore& versions, std::size_t added_size) {
+  constexpr std::uint64_t kReserveDivisor = 32;
+  constexpr std::size_t kMaxHeaderSize = 512;
+  const DiskSpace& space = versions.get_pages().get_disk_space();
+  try {
+    space.check_level(SpaceLevel::kExhausted);
+  } catch (const SqlException&) {
+    const PreparedTransactionTable& table = versions.get_prepared_transactions();
+    std::size_t prepared_size = table.get_lock_size() + added_size;
+    table.visit_prepared([&](const PreparedTransaction&) { prepared_size += kMaxHeaderSize; });
+    if (prepared_size > space.get_reserve_size() / kReserveDivisor) throw;
+  }
+}
+
 }  // namespace
 
 void start_prepare(TransactionManager& manager, SessionId session_id,
@@ -112,6 +128,7 @@ void log_prepared_locks(TransactionManager& manager, SessionId session_id, Inter
     }
     manager.scheduler.yield_if_due();
   }
+  if (!is_branch) check_prepared_space(manager.versions, chunk.size());
   if (!chunk.empty()) append_chunk();
 }
 

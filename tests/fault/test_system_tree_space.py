@@ -253,6 +253,31 @@ def test_notifications_of_open_transactions_do_not_fill_an_exhausted_disk(cluste
     assert list_process_ids(cluster) == process_ids
 
 
+@pytest.mark.parametrize("statement", ["SELECT 1", "SELECT pg_current_xact_id()"])
+def test_locks_of_open_transactions_do_not_fill_an_exhausted_disk(cluster, statement):
+    process_ids = list_process_ids(cluster)
+    connections = [cluster.open_connection() for _ in range(60)]
+    connections[0].execute(
+        """CREATE TABLE seats (code text PRIMARY KEY);
+           INSERT INTO seats SELECT lpad(n::text, 200) FROM generate_series(1, 140) n"""
+    )
+    for connection in connections:
+        connection.execute(
+            f"BEGIN ISOLATION LEVEL READ COMMITTED; {statement}; SELECT FROM seats FOR SHARE"
+        )
+    exhaust_disks(cluster)
+    results = [
+        try_statement(connection, f"PREPARE TRANSACTION '{index}'")
+        for index, connection in enumerate(connections)
+    ]
+    assert results[0] and not results[-1]
+    connections[-1].execute("COMMIT PREPARED '0'")
+    assert query_value(connections[-1], "SELECT count(*) FROM pg_prepared_xacts") == (
+        sum(results) - 1
+    )
+    assert list_process_ids(cluster) == process_ids
+
+
 @pytest.mark.parametrize("statement", ["INSERT INTO sales VALUES (1)", "LOCK sales"])
 def test_open_transaction_is_prepared_on_an_exhausted_disk_after_a_takeover(cluster, statement):
     connection = cluster.open_connection()
