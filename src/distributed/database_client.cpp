@@ -65,6 +65,10 @@ bool DatabaseClient::is_pair_active(PairIndex pair) const {
   return to_integer(pair) < pairs_.size() && pairs_[to_integer(pair)].state == PairState::kActive;
 }
 
+bool DatabaseClient::is_pair_removed(PairIndex pair) const {
+  return to_integer(pair) < pairs_.size() && pairs_[to_integer(pair)].state == PairState::kRemoved;
+}
+
 bool DatabaseClient::is_pair_serving(PairIndex pair) const {
   const PairClient* client = find_client(pair);
   return client != nullptr && client->get_primary_status().state == ServingState::kServing;

@@ -49,6 +49,7 @@ class DatabaseClient final : private BranchObserver {
   }
   void learn_owner(const ShardAssignment& assignment);
   [[nodiscard]] bool is_pair_active(PairIndex pair) const;
+  [[nodiscard]] bool is_pair_removed(PairIndex pair) const;
   [[nodiscard]] bool is_pair_serving(PairIndex pair) const;
   // Returns the active pairs that have a primary in turn, or else the first pair.
   PairIndex choose_pair();

@@ -46,6 +46,43 @@ bool has_statement_result(std::string_view output) {
   return false;
 }
 
+// Returns whether `output` acknowledges the commit of a transaction in which a command tag has
+// reported a write. `has_write_tag` holds that for the open transaction, and is updated.
+bool scan_for_write_commit(std::string_view output, bool& has_write_tag) {
+  using enum postgres::BackendType;
+  bool has_write_commit = false;
+  bool is_rolled_back = false;
+  bool is_copy_output = false;
+  while (!output.empty()) {
+    const auto [type, body] = postgres::take_backend_message(output);
+    const auto is_tag_of = [&](std::string_view command) {
+      return type == kCommandComplete && body.starts_with(command);
+    };
+    if (is_tag_of("COMMIT") || (type == kReadyForQuery && body == "I")) {
+      has_write_commit |= std::exchange(has_write_tag, false) && !is_rolled_back;
+    } else if (type == kCommandComplete || type == kErrorResponse) {
+      has_write_tag |= (std::ranges::any_of(kWriteCommands, is_tag_of) && !is_tag_of("BEGIN")) ||
+                       (is_tag_of("COPY") && !is_copy_output);
+      is_rolled_back = type == kErrorResponse || is_tag_of("ROLLBACK");
+    }
+    is_copy_output = type == kCopyDone;
+  }
+  return has_write_commit;
+}
+
+std::string make_removed_pair_error(PairIndex pair) {
+  std::string payload;
+  postgres::append_error(
+      payload,
+      {.sqlstate = sqlstate::kTransactionResolutionUnknown,
+       .message = fmt::format("pair {} has left the database before it acknowledged the commit",
+                              to_integer(pair) + 1),
+       .detail = "If the pair was abandoned, the transaction's changes on it are lost.",
+       .hint = "Connect again, and check whether the transaction has committed."},
+      postgres::Severity::kFatal);
+  return payload;
+}
+
 // Returns the fatal error for a connection whose FinishWork has got 08007 in `output`.
 std::optional<std::string> find_decision_refusal(std::string_view output) {
   while (!output.empty()) {
@@ -304,6 +341,10 @@ std::string RoutedSession::postpone_directives(std::vector<Directive>& directive
 
 void RoutedSession::deliver_reply(ReplyStatus status, std::string_view output) {
   if (status == ReplyStatus::kPartial && output.empty()) return continue_request();
+  // A drain waits for every writer, so only an abandoned pair commits writes after its removal.
+  if (scan_for_write_commit(output, has_write_tag_) &&
+      database_.is_pair_removed(active_->get_pair()))
+    return report_end(make_removed_pair_error(active_->get_pair()));
   has_request_ = false;
   start_idle_timer();
   observer_.handle_reply(status, output);

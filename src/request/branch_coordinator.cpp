@@ -10,6 +10,7 @@
 #include "request/script_window.h"
 #include "request/session_changes.h"
 #include "request/transaction_block.h"
+#include "sql/distribution/map_changes.h"
 #include "txn/shard_lock.h"
 
 namespace holdfast {
@@ -51,6 +52,18 @@ void lock_coordinator_role(TransactionManager& manager, SessionId session_id,
           .read_map(access, ReadMode::kLatest)
           ->has_state(member.own_pair, PairState::kRemoved))
     throw_sql_error(sqlstate::kTransactionRollback, "the transaction's pair has left the database");
+}
+
+// An abandoned pair that cannot reach the first one still votes. May suspend.
+void check_participant_membership(TransactionManager& manager, Interrupts& interrupts,
+                                  const std::vector<PairIndex>& participants) {
+  DataAccess access(manager, SessionId{}, interrupts);
+  for (const PairIndex pair : sql::read_map_history(access).absent_pairs) {
+    if (std::ranges::count(participants, pair) == 0) continue;
+    throw_sql_error(
+        sqlstate::kTransactionRollback,
+        fmt::format("the transaction has used pair {}, which was abandoned", to_integer(pair) + 1));
+  }
 }
 
 bool changes_catalog(const AddressedOperation& entry) {
@@ -282,10 +295,12 @@ void BranchCoordinator::request_votes() {
   if (is_any_prepare_needed()) {
     CommitReference& reference = work.reference.emplace(
         CommitReference{.coordinator = session_.distribution->get_own_pair()});
+    const std::vector<PairIndex> participants = list_participants();
     // From here on, a branch that asks is told to wait, and not that the transaction has aborted.
     session_.handle->call_write_thread([&](Interrupts& interrupts) {
       TransactionManager& manager = session_.handle->get_link().get_manager();
       lock_coordinator_role(manager, session_.id, interrupts, *session_.identity->database);
+      check_participant_membership(manager, interrupts, participants);
       VersionStore& versions = manager.versions;
       reference.transaction_id = versions.assign_transaction_id(session_.id);
       reference.history_id = versions.get_transaction_ids().get_state().history_id;

@@ -9,7 +9,7 @@ from contextlib import ExitStack, contextmanager
 import pytest
 from blocked_commit import create_scans, start_blocked_commit
 from distributed_database import fetch_owners, sell_seat
-from holdfast_tools.cluster import find_serving_process, wait_until
+from holdfast_tools.cluster import find_serving_process, run_holdfast, wait_until
 from node_tools import kill_nodes
 from postgres_tools import query_value, start_call
 from psycopg import errors
@@ -121,6 +121,61 @@ def test_pair_that_cannot_reach_the_first_acknowledges_no_lost_insert(create_dat
         commit = start_call(connection.execute, "COMMIT")
         wait([commit], timeout=20)
     assert commit.exception(timeout=60) is not None
+
+
+@contextmanager
+def resume_abandoned_pair_without_the_first(database):
+    """The gateway learns of the last pair's abandonment, and that pair does not."""
+    cluster, pair_count = database.cluster, len(database.keys)
+    first_pids = [node.pid for node in cluster.fetch_pair(0).nodes]
+    administrator = database.open_connection()
+    sell_seat(administrator, database.keys[0], "Bob")
+    administrator.execute("SET holdfast.compare_catalogs = off")
+    with ExitStack() as first_pause:
+        with pause_processes([node.pid for node in cluster.fetch_pair(pair_count - 1).nodes]):
+            administrator.execute(f"SELECT holdfast_abandon_pair({pair_count})")
+            wait_until(
+                lambda: f"pair{pair_count}"
+                not in run_holdfast("database", "list", "--data-dir", cluster.directory).stdout
+            )
+            time.sleep(3)  # The gateway reads the directory.
+            first_pause.enter_context(pause_processes(first_pids))
+        yield
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        INSERT,
+        pytest.param(
+            f"WITH sale AS ({INSERT}) SELECT",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="no command tag reports the write"
+            ),
+        ),
+    ],
+    ids=["insert", "query"],
+)
+def test_gateway_with_etcd_acknowledges_no_commit_of_an_abandoned_pair(create_database, statement):
+    database = create_database(2, spares=0)
+    connection = database.open_connection()
+    connection.execute("BEGIN")
+    connection.execute(statement, [database.keys[1]])
+    with resume_abandoned_pair_without_the_first(database):
+        error = start_call(connection.execute, "COMMIT").exception(timeout=60)
+    assert isinstance(error, errors.OperationalError)
+
+
+def test_coordinator_refuses_an_abandoned_participant(create_database):
+    database = create_database(3, spares=0)
+    connection = database.open_connection()
+    connection.execute("BEGIN")
+    for key in database.keys[2], database.keys[1]:  # The second pair coordinates.
+        sell_seat(connection, key, "Ada")
+    with resume_abandoned_pair_without_the_first(database):
+        with pytest.raises(errors.TransactionRollback, match="abandoned"):
+            connection.execute("COMMIT")
+    assert fetch_owners(connection, [database.keys[1]]) == [None]
 
 
 @pytest.mark.parametrize("has_standby", [True, False])
