@@ -256,8 +256,11 @@ void abandon_pair(PairIndex pair, ExecutionContext& context) {
         "cannot abandon pair {}: it must be active and not the first, and {} must be off",
         to_integer(pair) + 1, kComparisonSetting));
   }
-  check_no_joining_pair(map);
   wait_for_fence(pair, context.access);
+  // Both the activation and the removal of a joining pair need every active pair.
+  for (PairSlot& slot : map.pairs) {
+    if (slot.state == PairState::kJoining) slot.state = PairState::kRemoved;
+  }
   for (const ShardAssignment& assignment : std::vector(map.assignments)) {
     if (assignment.pair == pair) map.assign_shards({assignment.shards, kFirstPair});
   }
