@@ -272,6 +272,10 @@ void Archiver::publish_progress(bool is_writer) {
   last_head_ = has_object ? std::optional(head_) : std::nullopt;
   if (has_object && head_.last_commit.lsn != Lsn{})
     statistics_.last_archived = {head_.start_position.lsn, head_.last_commit.time};
+  // The archive has frames that the pair has lost, and none of those that replace them.
+  if (input_ && input_->published_position.epoch > head_.end_position.epoch &&
+      input_->published_position.lsn < head_.end_position.lsn)
+    return;
   while (!unarchived_samples_.empty() &&
          unarchived_samples_.front().lsn <= head_.end_position.lsn) {
     if (const PublicationSample& sample = unarchived_samples_.front();

@@ -46,7 +46,10 @@ void LogSource::check_request(const LogRequest& request, Lsn published_lsn) cons
     throw std::runtime_error("the node does not have the pair's current data yet");
   }
   const Position position = request.archived_position;
-  if (position.lsn <= published_lsn && log.lacks_position(position)) {
+  // A log that lags behind the archive has published nothing in a later epoch than the archive's.
+  const bool is_comparable =
+      position.lsn <= published_lsn || position.epoch < get_position(published_lsn).epoch;
+  if (is_comparable && log.lacks_position(position)) {
     throw std::runtime_error(
         fmt::format("the archive ends at {}, which is not in the node's log; archive to a new URL",
                     format_position(position)));

@@ -1,5 +1,6 @@
 """An archive that has lost objects says so, and becomes restorable again."""
 
+import re
 import shutil
 import signal
 import time
@@ -7,9 +8,19 @@ import time
 import pytest
 from archive_tools import Archive
 from holdfast_tools.cluster import run_holdfast, wait_until
-from node_tools import fetch_role, kill_nodes
+from node_tools import fetch_role, kill_nodes, start_without_waiting
 from postgres_tools import start_call
-from recovery_tools import commit_sale, find_nodes, run_command
+from recovery_tools import (
+    commit_sale,
+    find_nodes,
+    list_sales,
+    power_off,
+    restore_snapshots,
+    run_command,
+    take_disk_snapshots,
+    take_etcd_snapshot,
+    wait_for_activity,
+)
 
 
 @pytest.fixture
@@ -166,3 +177,37 @@ def test_verify_names_a_lost_base_or_restore_point(cluster, archive):
         result = archive.run_command("verify")
         assert result.returncode == 1 and str(path) in result.stderr
         hidden_path.rename(path)
+
+
+def test_pair_on_old_disks_reports_an_archive_that_is_ahead(create_cluster, tmp_path):
+    cluster, archive = create_cluster(spares=0), Archive(tmp_path / "archive")
+    members = [cluster.find_node(role) for role in ("primary", "standby")]
+    archive.enable_for(cluster)
+    commit_sale(cluster, 1)
+    archive.wait_until_current()
+    power_off(cluster, cluster.list_arbiters())
+    take_disk_snapshots(members)
+    take_etcd_snapshot(cluster)
+    for sale_id in range(100, 200):
+        commit_sale(cluster, sale_id)
+    archive.wait_until_current()
+    cluster.kill_gateway()
+    power_off(cluster, members)
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    def confirm_recovery():
+        run_holdfast("confirm-recovery", "--data-dir", cluster.directory)
+        return any(node.fetch_status()["role"] == "primary" for node in members)
+
+    with start_without_waiting(cluster) as command:
+        for node in members:
+            wait_for_activity(node, "")  # Its status endpoint answers.
+        wait_until(confirm_recovery)
+        assert command.wait(60) == 0
+    assert list_sales(cluster) == [1]
+    primary = cluster.find_node("primary")
+    message = wait_until(lambda: primary.fetch_status()["archive"]["error"])
+    archived_lsn = int(re.search(r"ends at \d+/(\d+), .* new URL", message)[1])
+    assert primary.fetch_status()["stream"]["published_lsn"] < archived_lsn
+    wait_until(lambda: primary.fetch_status()["archive"]["lag_s"] > 1)
