@@ -44,6 +44,7 @@ class SitePair {
       calls.push_back({pair_id_, address, StatusRequest{}});
     statuses_.clear();
     activities_.clear();
+    answered_addresses_.clear();
     std::vector<AdminReply> replies = client_.send_requests(calls, kStatusTimeout);
     for (std::size_t index = 0; index < calls.size(); ++index) {
       auto* status = std::get_if<ReplicaStatus>(&replies[index]);
@@ -54,6 +55,7 @@ class SitePair {
       if (statuses_.empty() || status->record->get_id() > record_.get_id())
         voter_address_ = addresses_[index];
       adopt_record(*status->record);
+      answered_addresses_.push_back(addresses_[index]);
       statuses_.push_back(std::move(*status));
     }
     if (statuses_.empty()) return false;
@@ -110,6 +112,15 @@ class SitePair {
                         status.end_position);
     });
   }
+  // Returns the names of the data nodes that have no entry in get_statuses().
+  [[nodiscard]] std::vector<std::string> list_silent_nodes() const {
+    std::vector<std::string> names;
+    for (const Voter& voter : record_.voters) {
+      if (!voter.is_arbiter && std::ranges::count(answered_addresses_, voter.peer_address) == 0)
+        names.push_back(voter.node_name);
+    }
+    return names;
+  }
 
  private:
   void adopt_record(const Configuration& record) {
@@ -119,6 +130,7 @@ class SitePair {
   AdminClient client_;
   PairId pair_id_;
   std::vector<std::string> addresses_;
+  std::vector<std::string> answered_addresses_;  // Of `statuses_`.
   std::string voter_address_;
   Configuration record_;
   std::vector<ReplicaStatus> statuses_;
@@ -286,6 +298,11 @@ void promote_site(Sites& sites, bool is_forced) {
 
   fmt::print("Pair {} has the other site's log up to {}. {}\n", sites.name,
              format_position(node.end_position), describe_loss(node));
+  for (const std::string& name : local.list_silent_nodes()) {
+    fmt::print(
+        "Node {} does not answer. A promotion without it loses the commits that only it has.\n",
+        name);
+  }
   if (!is_forced) {
     return fmt::print(
         "The other site may still acknowledge commits. Stop it or its applications, and then add "

@@ -58,6 +58,18 @@ def check_source(source, replica, expected_ids):
     assert list_sales(source) == expected_ids
 
 
+def test_promotion_names_a_silent_node(cluster, replica):
+    kill_site(cluster)
+    arguments = ["site", "promote", "--data-dir", replica.directory]
+    assert "does not answer" not in run_holdfast(*arguments).stdout
+    silent_node = replica.fetch_pair().nodes[0]
+    kill_nodes(replica, [silent_node])
+    for options in [], ["--force"]:
+        result = run_holdfast(*arguments, *options)
+        assert result.returncode == 0, result.stderr
+        assert re.findall(r"Node (\S+) does not answer", result.stdout) == [silent_node.name]
+
+
 def test_site_that_was_lost_in_a_switchover_follows_the_later_promotion(cluster, replica):
     # The promotion waits for this node for a moment, because it may have a longer log.
     absent_node, *nodes = replica.fetch_pair().nodes
