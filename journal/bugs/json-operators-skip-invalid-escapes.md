@@ -6,7 +6,12 @@
 
 **Cause.** Both accept a lone surrogate or `\u0000` in `json` input. PostgreSQL's operators then decode every string of the document, and Holdfast's only those that they compare or return.
 
-**Still open.** No fix was built. A write computes the old index entries of its row, so with the error, a stored row under an index on `document ->> 'key'` could be neither updated nor deleted.
-A function cannot tell whether it computes an index entry, and a stricter variant for queries would no longer match such an index.
+**Still open.** The operators and `json_extract_path` were changed to decode every string of a document that has a `\u`. That gave PostgreSQL's errors, but broke tables in which 38efb546 had stored
+`{"kind":"a","note":"\u0000"}`:
+
+- Under an index on `document ->> 'kind'`, the row could be neither updated nor deleted, because a write computes its old entries.
+- Under an index on a PL/pgSQL function with that operator, the rebuild after the upgrade failed, and with it every write to the table, also of other rows.
+
+A lenient variant for indexes and routines was not built. The index would then admit a new such row, which PostgreSQL's rejects, and that row would fail every later query that applies the operator to it.
 
 **Test.** `test_result_matches_postgres[unread_json_surrogate]`, which is expected to fail.

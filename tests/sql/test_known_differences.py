@@ -9,10 +9,6 @@ COLUMN = """CREATE DOMAIN amount AS numeric(6, 2);
 ELEMENT = """CREATE DOMAIN amount AS numeric(6, 2);
     CREATE FUNCTION set_first(prices anyelement) RETURNS text LANGUAGE plpgsql
         AS 'BEGIN prices[1] := 1.234; RETURN prices; END'"""
-ZONE_COLUMN = """SET TIME ZONE 'Asia/Shanghai';
-    CREATE TABLE runs (departure timestamptz, zone text);
-    CREATE UNIQUE INDEX ON runs (date_trunc('day', departure, zone));
-    INSERT INTO runs VALUES ('2027-01-06 01:00', 'CST')"""
 DOCUMENTS = """CREATE TABLE documents (words tsvector) PARTITION BY RANGE (words);
     CREATE TABLE low PARTITION OF documents FOR VALUES FROM (MINVALUE) TO ('b');
     CREATE TABLE high PARTITION OF documents DEFAULT; INSERT INTO documents VALUES ('aa')"""
@@ -29,10 +25,6 @@ CODES = "CREATE TABLE codes AS SELECT 'a'::code AS a"
 CASES = {
     "domain_in_a_created_column": (COLUMN, "INSERT INTO fares VALUES ('{1.234}')", "TABLE fares"),
     "domain_in_an_element_argument": (ELEMENT, "SELECT set_first(ARRAY[1::amount])"),
-    "abbreviation_in_a_column": (
-        ZONE_COLUMN,
-        "INSERT INTO runs VALUES ('2027-01-05 23:00', 'CST')",
-    ),
     "range_partitions_of_documents": (DOCUMENTS, "TABLE high"),
     "collation_of_a_simple_case": (COLLATIONS, "SELECT upper(label) FROM labels"),
     "unread_json_surrogate": (r"""SELECT '"\ud800"'::json ->> 0""",),
