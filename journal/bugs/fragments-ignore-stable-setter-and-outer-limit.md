@@ -12,3 +12,6 @@
 **Still open.** Reads through a routine, a computed name or a built-in function have [a later fix](fragments-read-settings-indirectly.md).
 A statement that joins the claimed rows to their own table by its primary key, or that cannot be traced, still locks up to the inner `LIMIT`. A trace cannot predict which rows a volatile outer condition accepts in the real run.
 `test_skip_locked_stops_at_an_outer_limit_with_a_volatile_condition` is an expected failure.
+
+**Failed attempt.** Tracing a statement whose outer condition calls only `random()` or the clock made that test pass. But the real run rejects other rows than the trace, and `WHERE random() < 0.5 LIMIT 5` returned too few rows in 19 of 40 runs.
+The trace would have to record the condition's result for each row. The join by the primary key has had no attempt.

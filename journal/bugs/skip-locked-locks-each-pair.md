@@ -23,6 +23,14 @@ A condition that fails, as by a division by zero, used to fail the statement eve
 Ignoring a routine's second result would return rows that it has refused, and evaluating it only for the locked rows would lose its writes for the others.
 Any other use of the table takes the shared locks of `SERIALIZABLE`, as on one pair.
 
+**Failed attempts.** Each was built, made its expected failures pass, and gave another wrong answer.
+
+| attempt | result |
+|---|---|
+| Keep a routine's result from the trace, and do not call it again | A routine that inserts lost the rows of all 300 rejected candidates. |
+| The same, unless the trace has written | A routine's `set_config` was lost, because the trace is undone. A fix needs to know that the routine has no effect. |
+| Release the shared locks of the table's other uses, like those of the candidates | Write skew at `SERIALIZABLE`: a claim counted no sold seat and wrote a flag, another transaction saw no flag and sold a seat, and both committed. |
+
 **Cost.** One more round trip for such a query.
 
 **Test.** `tests/distributed/test_job_queues.py`.
