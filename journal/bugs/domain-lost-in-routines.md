@@ -24,6 +24,11 @@ A replaced view now keeps a base type whenever its stored query, resolved again,
 **Remaining.** Queries do not use such an earlier index, because its routine can give another result for the base type. Resolving the index again at its rebuild was rejected: that changes which rows a unique
 index admits, and each pair of a distributed database would change the definition at its own time. Replacing an earlier view still gets 42P16 if the domain is in a column definition list, of which it has stored no trace.
 A call in a definition from before these fixes keeps the base type. An array of a domain is no type of its own, so a column cannot have it, nor can `anyelement` stand for it.
-No fix of that was built: a column would need a new stored field, and new calls with an `anyelement` array would stop matching stored indexes.
+A column of `CREATE TABLE AS` now gets the domain's modifier, so it rounds and limits lengths. Its constraints would need a new stored field, which was not built. A view keeps the plain type, so that an earlier one can be replaced.
+The test of that fix showed that PostgreSQL casts the later branches of a `UNION` to the first one's array of a domain. Holdfast has no such cast, and keeps the base type.
 
-**Test.** `polymorphic_domains.18.sql` and `element_domains.18.sql` in `tests/sql/scripts`, and `tests/compatibility/test_released_definitions.py`.
+**Failed attempt.** Lowering passed the element domain of an `anyelement` argument to the routine's compilation. `SELECT set_first(ARRAY[price])` then rounded as in PostgreSQL. But a stored tree has no domains,
+and the domain that a call stores cannot mean that of the elements. So a view and a generated column gave `{1.234}` where the query gave `{1.23}`, an index on the call
+was no longer used, and `ON CONFLICT` on it failed with 42P10. A fix needs a new stored field in the call.
+
+**Test.** `polymorphic_domains.18.sql`, `created_element_modifiers.18.sql` and `element_domains.18.sql` in `tests/sql/scripts`, and `tests/compatibility/test_released_definitions.py`.

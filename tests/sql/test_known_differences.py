@@ -4,8 +4,9 @@ import pytest
 
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="a known issue in README.md")
 
-COLUMN = """CREATE DOMAIN amount AS numeric(6, 2);
-    CREATE TABLE fares AS SELECT ARRAY[1::amount] AS prices"""
+COLUMN = """CREATE DOMAIN amount AS numeric(6, 2) CHECK (VALUE > 0);
+    CREATE TABLE fares AS SELECT ARRAY[1::amount] AS prices;
+    DO $$BEGIN INSERT INTO fares VALUES ('{-1}'); EXCEPTION WHEN check_violation THEN END$$"""
 ELEMENT = """CREATE DOMAIN amount AS numeric(6, 2);
     CREATE FUNCTION set_first(prices anyelement) RETURNS text LANGUAGE plpgsql
         AS 'BEGIN prices[1] := 1.234; RETURN prices; END'"""
@@ -23,7 +24,11 @@ OPERATOR = """CREATE DOMAIN code AS text;
 CODES = "CREATE TABLE codes AS SELECT 'a'::code AS a"
 
 CASES = {
-    "domain_in_a_created_column": (COLUMN, "INSERT INTO fares VALUES ('{1.234}')", "TABLE fares"),
+    "domain_in_a_created_column": (COLUMN, "SELECT count(*) FROM fares"),
+    "domain_in_a_union_of_arrays": (
+        "CREATE DOMAIN amount AS numeric(6, 2)",
+        "SELECT a::text FROM (SELECT ARRAY[1::amount] UNION SELECT ARRAY[1.234]) AS prices (a)",
+    ),
     "domain_in_an_element_argument": (ELEMENT, "SELECT set_first(ARRAY[1::amount])"),
     "range_partitions_of_documents": (DOCUMENTS, "TABLE high"),
     "collation_of_a_simple_case": (COLLATIONS, "SELECT upper(label) FROM labels"),

@@ -32,7 +32,9 @@ std::vector<QueryColumn> describe_columns(const ResolvedQuery& query, CatalogRea
     }
     const TypeModifier modifier =
         find_domain_modifier(type.domain_id, catalog).value_or(type.modifier);
-    columns.push_back({output.name, {type.id, modifier, type.domain_id}, type.collation.collation});
+    columns.push_back({output.name,
+                       {type.id, modifier, type.domain_id, type.element_domain_id},
+                       type.collation.collation});
   }
   return columns;
 }

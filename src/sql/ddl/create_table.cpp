@@ -4,6 +4,7 @@
 
 #include "common/scoped_assignment.h"
 #include "sql/binder/definition_binder.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/binder/write_target.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/range_types.h"
@@ -54,6 +55,16 @@ ViewQuery define_locked_query(CatalogEditor& editor, const ast::Query& query) {
     editor.lock_dependencies(collect_dependencies(definition.query));
   });
   return definition;
+}
+
+// A column cannot have an array of a domain. It gets the domain's modifier, so that an assignment
+// still rounds its elements and limits their length.
+void apply_element_modifiers(CatalogEditor& editor, std::vector<QueryColumn>& columns) {
+  for (QueryColumn& column : columns) {
+    ResolvedType& type = column.type;
+    type.type_modifier = find_domain_modifier(type.element_domain_id, editor.open_reader())
+                             .value_or(type.type_modifier);
+  }
 }
 
 void append_query_columns(TableDefinition& table, const std::vector<QueryColumn>& columns,
@@ -232,7 +243,8 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
                                              const ast::CreateTableAs& statement) {
   const ast::RelationName name = editor.qualify_new_name(statement.name);
   if (editor.is_creation_skipped(name, statement.if_not_exists)) return std::nullopt;
-  const QueryDescription description = describe_locked_query(editor, statement);
+  QueryDescription description = describe_locked_query(editor, statement);
+  if (!statement.is_materialized_view) apply_element_modifiers(editor, description.columns);
   TableDefinition& table = editor.create_table(name, RelationKind::kTable);
   append_query_columns(table, description.columns, statement.column_names);
   table.commit_action = statement.commit_action;
