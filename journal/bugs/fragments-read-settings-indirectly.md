@@ -26,7 +26,7 @@ A name that only some pairs have changed is omitted, so a routine may still cach
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | A cursor with date arithmetic failed after `SET extra_float_digits`. | Every stable built-in function counted as a read of six settings. | The types of its arguments and result select them. | `test_cursor_allows_changes_of_the_settings_that_it_does_not_read` |
-| A routine read only a value that it had assigned, by `set_config` or its `SET` clause. | Every `current_setting` was recorded. | A read that follows the fragment's own assignment is not. | `test_routine_reads_the_setting_that_it_has_assigned`, `test_routine_of_a_cursor_reads_its_set_clause` |
+| A routine read only a value that it had assigned, by `set_config` or its `SET` clause. | Every `current_setting` was recorded. | A read that follows the fragment's own assignment is not, unless an exception handler has rolled back since. | `test_routine_reads_the_setting_that_it_has_assigned`, `test_routine_of_a_cursor_reads_its_set_clause` |
 
 **Still open.** Those cursors get 0A000 where one pair answers. A built-in function within a routine of a fragment, such as a cast that reads the time zone, is not recorded, and keeps the old value.
 

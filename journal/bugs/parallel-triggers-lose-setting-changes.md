@@ -22,12 +22,12 @@ A setting that both phases change on several pairs, and that the `AFTER` trigger
 
 | how it showed | cause | fix |
 |---|---|---|
-| `DELETE ... WHERE (SELECT current_setting('app.phase')) = '0'` skipped the later pairs' rows, if a `BEFORE` trigger changed that setting. | One pair evaluates a subquery, an index bound or a condition without a column once. Each later pair did so again, with the changed value. | The pairs run in parallel, as before, if the row phase can change a setting and such a clause can read one. |
+| `DELETE ... WHERE (SELECT current_setting('app.phase')) = '0'` skipped the later pairs' rows, if a `BEFORE` trigger changed that setting. | One pair evaluates a subquery, an index bound or a condition without a column once. Each later pair did so again, with the changed value. | The pairs run in parallel, as before, if the row phase can change a setting and such a clause reads the same name. A first version ignored the names, so a condition on any setting made a count wrong again. |
 | 0A000 if a `BEFORE` trigger assigned a setting and an `AFTER` trigger only cleared it. | Every change by both phases was refused. | The earlier pair's `AFTER` value prevails. Only a read by the `AFTER` triggers is refused. |
 
 **Still open.** An `AFTER` trigger does not see what the `BEFORE` triggers of later pairs set. That needs a statement which pauses between its phases.
 The pairs still run in parallel for built-in settings, for deferred triggers, and after a `setval` on the first pair, which must reach every pair even if the next one fails.
-So they do for the clauses above, even if those read another setting. These have had no further attempt.
+So they do for the clauses above. The names come from the text of the routines, so with a computed name or a nested reader each pair evaluates the clause anew. These have had no further attempt.
 A setting that an `AFTER` trigger defines is empty, not NULL, for the rows of later pairs. An `AFTER` trigger that assigns the present value does not override a later pair's `BEFORE` trigger.
 
 **Tests.** `tests/distributed/test_trigger_effects.py`. Each open case is an expected failure there.

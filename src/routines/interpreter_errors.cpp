@@ -3,6 +3,7 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/distribution/setting_reads.h"
 #include "sql/parser/redaction.h"
 #include "sql/routing_refusal.h"
 #include "sql/types/value_errors.h"
@@ -156,6 +157,7 @@ void Interpreter::handle_error(SqlError error) {
     });
     if (handler == entry.handlers.end()) continue;
     open_blocks_.back().subtransaction->roll_back();
+    sql::forget_setting_assignments(context_);
     open_blocks_.pop_back();
     frame_.variables[entry.sqlstate_variable].value = Value::from_string(error.sqlstate.code);
     frame_.variables[entry.message_variable].value = Value::from_string(error.message);

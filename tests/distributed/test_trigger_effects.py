@@ -298,16 +298,38 @@ RUNS_IN_PARALLEL = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("timing", [pytest.param("BEFORE", marks=RUNS_IN_PARALLEL), "AFTER"])
-def test_trigger_counts_all_rows_if_the_condition_reads_a_setting(connection, timing):
-    (create_trigger if timing == "BEFORE" else add_after_trigger)(
-        connection, INCREMENT.format(False)
-    )
-    connection.execute("SET app.count = 0; SET app.seat = 1", prepare=False)
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "seat = current_setting('app.seat')::int",
+        "seat = 1 AND current_setting('application_name') <> 'app.count'",
+        "seat = get_seat()",
+        pytest.param("seat = 1 AND current_setting('app.count') <> ''", marks=RUNS_IN_PARALLEL),
+    ],
+    ids=["other", "builtin", "routine", "same"],
+)
+def test_trigger_counts_all_rows_if_the_condition_reads_a_setting(connection, condition):
+    create_trigger(connection, INCREMENT.format(False))
     connection.execute(
-        "UPDATE seats SET owner = 'Ada' WHERE seat = current_setting('app.seat')::int"
+        """CREATE OR REPLACE FUNCTION get_seat() RETURNS int STABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN current_setting('app.seat'); END $$;
+        CREATE OR REPLACE FUNCTION choose_seat() RETURNS text LANGUAGE plpgsql
+            AS $$ BEGIN RETURN set_config('app.seat', '1', false); END $$;
+        SET app.count = 0; SELECT choose_seat()""",
+        prepare=False,
     )
+    connection.execute(f"UPDATE seats SET owner = 'Ada' WHERE {condition}")
     assert query_value(connection, "SHOW app.count") == "60"
+
+
+def test_read_after_an_undone_assignment_of_an_after_trigger_is_refused(connection):
+    create_trigger(connection, INCREMENT.format(False))
+    block = """BEGIN PERFORM set_config('app.count', '0', false); RAISE 'undo';
+        EXCEPTION WHEN others THEN NULL; END"""
+    add_after_trigger(connection, f"{block}; {INCREMENT.format(False)}")
+    connection.execute("SET app.count = 0")
+    with pytest.raises(errors.FeatureNotSupported, match="both before and after"):
+        connection.execute(KEYLESS_UPDATE)
 
 
 @RUNS_IN_PARALLEL

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/fiber.h"
+#include "sql/catalog/catalog_encoding.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/distribution_context.h"
@@ -38,15 +39,65 @@ bool may_run_routine(const PreparedPlan& plan) {
          });
 }
 
-bool may_read_custom_setting(const Expression& expression) {
-  if (expression.volatility == Volatility::kImmutable) return false;
+void add_initial_reads(const Expression& expression, StatementRoute& route) {
+  if (expression.volatility == Volatility::kImmutable) return;
   check_stack_depth();
+  for (const ExpressionPtr& argument : expression.arguments) add_initial_reads(*argument, route);
   const Function* function = expression.function;
-  return (function != nullptr && function->volatility != Volatility::kImmutable &&
-          (is_routine_caller(*function) || function->name == "current_setting")) ||
-         std::ranges::any_of(expression.arguments, [](const ExpressionPtr& argument) {
-           return may_read_custom_setting(*argument);
-         });
+  if (function == nullptr || function->volatility != Volatility::kStable) return;
+  if (is_routine_caller(*function)) {
+    route.has_initial_routine_call = true;
+  } else if (function->name == "current_setting") {
+    const Expression& name = *expression.arguments[0];
+    require_constant_literals(name);
+    if (name.kind == ExpressionKind::kConstant && !name.constant.is_null()) {
+      route.initial_setting_names.push_back(
+          absl::AsciiStrToLower(std::string(name.constant.get_string())));
+    }
+  }
+}
+
+// Returns the words of the body that have a period, in lower case.
+std::set<std::string> list_custom_names(const RoutineDefinition& routine) {
+  std::set<std::string> names;
+  for (const absl::string_view word :
+       absl::StrSplit(routine.body, absl::ByAnyChar(" \t\r\n;=,()'\"$"), absl::SkipEmpty())) {
+    if (word.find('.') != absl::string_view::npos) names.insert(absl::AsciiStrToLower(word));
+  }
+  return names;
+}
+
+// Returns whether a routine that `plan` may run both changes settings and has the name of one that
+// the statement reads only once.
+bool may_change_initial_setting(const PreparedPlan& plan, std::span<const RoutinePtr> routines,
+                                ExecutionContext& context) {
+  const StatementRoute& route = plan.get_route();
+  std::set<std::string> names(route.initial_setting_names.begin(),
+                              route.initial_setting_names.end());
+  if (names.empty() && !route.has_initial_routine_call) return false;
+  std::set<ObjectId> called_ids;
+  for (const auto& [key, value] : plan.get_read_set().get_entries()) {
+    if (get_key_kind(key) != CatalogKeyKind::kRoutine || !value) continue;
+    const auto routine = decode_catalog_entry<RoutineDefinition>(*value);
+    if (routine.volatility == Volatility::kVolatile) {
+      called_ids.insert(routine.id);
+    } else if (route.has_initial_routine_call) {
+      names.merge(list_custom_names(routine));
+    }
+  }
+  const auto is_read = [&](const std::string& name) { return names.contains(name); };
+  return std::ranges::any_of(routines, [&](const RoutinePtr& setter) {
+    context.access.check_interrupts();
+    const auto is_caller = [&](const RoutinePtr& caller) {
+      return caller != setter &&
+             absl::AsciiStrToLower(caller->body).find(absl::AsciiStrToLower(setter->name)) !=
+                 std::string::npos;
+    };
+    return may_change_custom_setting(*setter) &&
+           std::ranges::any_of(list_custom_names(*setter), is_read) &&
+           (setter->result_type == TypeId::kTrigger || called_ids.contains(setter->id) ||
+            std::ranges::any_of(routines, is_caller));
+  });
 }
 
 bool may_change_setting_between_rows(const BoundStatement& statement) {
@@ -59,29 +110,28 @@ bool may_change_setting_between_rows(const BoundStatement& statement) {
 
 }  // namespace
 
-bool may_keep_initial_setting(BoundStatement& statement) {
-  if (!may_change_setting_between_rows(statement)) return false;
-  bool has_read = false;
-  const auto find_read = [&](ExpressionPtr& value) { has_read |= may_read_custom_setting(*value); };
+void find_initial_reads(BoundStatement& statement, StatementRoute& route) {
+  if (!may_change_setting_between_rows(statement)) return;
+  const auto find_read = [&](ExpressionPtr& value) { add_initial_reads(*value, route); };
   // The assignments and the checks of the written row are evaluated for each row.
   visit_expressions(*statement.query->from, find_read);
   std::ranges::for_each(statement.query->conditions, find_read);
   for (const BoundCtePtr& cte : statement.ctes) visit_expressions(*cte->query, find_read);
   for (const BoundSubquery& subquery : statement.subqueries)
     visit_expressions(*subquery.query, find_read);
-  return has_read;
 }
 
 void choose_write_order(const PreparedPlan& plan, ExecutionContext& context) {
-  if (!context.distribution->has_operations() || plan.get_route().needs_initial_settings ||
-      !may_run_routine(plan))
-    return;
+  if (!context.distribution->has_operations() || !may_run_routine(plan)) return;
   // A routine may call any other, and fire any trigger.
   const auto is_setter = [&](const RoutinePtr& routine) {
     context.access.check_interrupts();
     return may_change_custom_setting(*routine);
   };
-  if (std::ranges::none_of(CatalogReader(context).list_stored_routines(), is_setter)) return;
+  const auto routines = CatalogReader(context).list_stored_routines();
+  if (std::ranges::none_of(routines, is_setter) ||
+      may_change_initial_setting(plan, routines, context))
+    return;
   context.distribution->on_rows_written = [](ExecutionContext& statement_context) {
     statement_context.distribution->add_operation(SettingOverrides{}, statement_context);
   };

@@ -19,10 +19,10 @@
 
 namespace holdfast::sql {
 
-// Returns whether the row phase of the write `statement` may change a setting that the statement
-// reads only once, before its first row, as in a subquery or an index bound. A later pair would
-// read the changed value, so such a write is not sequential.
-[[nodiscard]] bool may_keep_initial_setting(BoundStatement& statement);
+// Adds to `route` what the write `statement` may read only once, before its first row, as in a
+// subquery or an index bound. If the row phase may change such a setting, a later pair would read
+// the changed value, so the write is not sequential.
+void find_initial_reads(BoundStatement& statement, StatementRoute& route);
 
 // For the origin. Makes the write `plan` sequential if it needs that.
 void choose_write_order(const PreparedPlan& plan, ExecutionContext& context);

@@ -41,4 +41,11 @@ inline void forget_setting_assignment(std::string_view name, const ExecutionCont
     names->erase(make_assignment_entry(name));
 }
 
+// For a rollback, which may have undone any of them.
+inline void forget_setting_assignments(const ExecutionContext& context) {
+  if (std::set<std::string>* names = find_read_setting_names(context))
+    std::erase_if(*names,
+                  [](const std::string& name) { return name.starts_with(kAssignmentPrefix); });
+}
+
 }  // namespace holdfast::sql

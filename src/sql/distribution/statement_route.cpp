@@ -273,8 +273,7 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
       std::holds_alternative<InsertNode>(statement.query->write) && !has_writing_cte(statement);
   route.is_plain_scan = is_plain_scan(statement);
   route.is_partitionable_write = is_partitionable_write(statement, access);
-  route.needs_initial_settings =
-      route.is_partitionable_write && may_keep_initial_setting(statement);
+  if (route.is_partitionable_write) find_initial_reads(statement, route);
   if (const auto* deletion = std::get_if<DeleteNode>(&statement.query->write))
     route.written_table = deletion->write_plan->table;
   if (const auto* update = std::get_if<UpdateNode>(&statement.query->write)) {

@@ -40,7 +40,10 @@ struct StatementRoute {
   // Of such a write: its table, and the columns that an UPDATE assigns.
   TablePtr written_table;
   std::optional<std::vector<ColumnNumber>> assigned_columns;
-  bool needs_initial_settings = false;  // See may_keep_initial_setting().
+  // See find_initial_reads(): the constant arguments of current_setting, in lower case, and whether
+  // a stable routine may read further settings.
+  std::vector<std::string> initial_setting_names;
+  bool has_initial_routine_call = false;
 };
 
 // Must precede the planning of `statement`.
