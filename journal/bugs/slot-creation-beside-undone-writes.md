@@ -10,3 +10,5 @@
 The other two callers of `list_writing_sessions()` handle such sessions.
 
 **Tests.** `test_creation_beside_only_undone_writes` and `test_creation_does_not_wait_for_its_own_undone_writes`.
+
+A first write that a takeover restarts has the same state, and then inherits the older transaction id. The reader follows write sets and not that id, so the slot streams it completely: `test_first_write_that_a_takeover_restarts_is_streamed`.

@@ -4,6 +4,7 @@ import psycopg
 import pytest
 from change_stream import ChangeStream, get_sqlstate
 from holdfast_tools.cluster import wait_until
+from node_tools import kill_and_restart
 from postgres_tools import query_column, query_value, start_call
 
 CREATE_SLOT = "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')"
@@ -131,3 +132,43 @@ def test_each_operation_has_the_filters_of_its_publications(cluster, postgres_ur
             return stream.read_transaction()
 
     assert read_changes(cluster.uri) == read_changes(postgres_uri)
+
+
+@pytest.mark.parametrize("first_table", ["sales", "refunds"])
+def test_first_write_that_a_takeover_restarts_is_streamed(cluster, connection, first_table):
+    # Row 1 polls, because a statement that has released an advisory lock cannot restart.
+    connection.execute(
+        """CREATE TABLE refunds (id int PRIMARY KEY); CREATE PUBLICATION feed FOR TABLE sales;
+           CREATE FUNCTION wait_for_lock(key int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+             WHILE key = 1
+               AND EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 1)
+             LOOP PERFORM pg_sleep(0.01); END LOOP;
+             IF key = 2 THEN PERFORM pg_advisory_xact_lock(2); END IF;
+             RETURN key;
+           END $$"""
+    )
+    connection.execute("SELECT pg_advisory_lock(2)")
+    writer = cluster.open_connection()
+    writer.execute("BEGIN")
+    insertion = start_call(
+        writer.execute,
+        f"INSERT INTO {first_table} SELECT wait_for_lock(n) FROM generate_series(1, 2) n",
+    )
+    wait_until(lambda: query_value(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted"))
+    # The restarted statement waits before its first row, so it has only reserved write sets.
+    connection.execute("SELECT pg_advisory_lock(1)")
+    kill_and_restart(cluster, "primary")
+    creation = start_creation(cluster, connection)
+    if first_table == "refunds":
+        creation.result(timeout=60)
+    connection.execute("SELECT pg_advisory_unlock_all()")
+    insertion.result()
+    writer.execute("INSERT INTO sales VALUES (3)")
+    assert has_ended(creation) == (first_table == "refunds")
+    writer.execute("COMMIT")
+    creation.result()
+    connection.execute("INSERT INTO sales VALUES (4)")
+    with ChangeStream(cluster.uri) as stream:
+        if first_table == "refunds":
+            assert stream.read_new_rows() == [("3", None)]
+        assert stream.read_new_rows() == [("4", None)]
