@@ -131,6 +131,41 @@ def test_branch_of_all_pairs_does_not_block_the_abandonment(
     assert fetch_owners(administrator, database.keys[:2]) == [None, None]
 
 
+def test_waiter_for_a_branch_does_not_block_the_abandonment(create_database):
+    database = create_database(3, spares=0)
+    waiter, administrator = database.open_connection(), open_administrator_connection(database)
+    sell_seat(waiter, database.keys[0], "Bob", seat=2)  # Its next statement begins on this pair.
+    statement = f"UPDATE seats SET owner = 'Ada' WHERE service_id = {database.keys[1]} AND seat = 1"
+    lose_coordinator(database, 0, statement)
+    update = start_call(waiter.execute, "UPDATE seats SET owner = 'Eve' WHERE seat = 1")
+    database.wait_for_waiters(0, 1)
+    administrator.execute("SET holdfast.roll_back_in_doubt = on; SET lock_timeout = '10s'")
+    administrator.execute(ABANDONMENT)
+    owner = None if update.exception(timeout=60) else "Eve"
+    assert fetch_owners(administrator, database.keys[:2]) == [owner, owner]
+
+
+def test_open_ddl_does_not_commit_after_the_abandonment(create_database):
+    database = create_database(3, spares=0)
+    create_scans(database)
+    migration, buyer, blocker = (database.open_connection() for _ in range(3))
+    administrator = open_administrator_connection(database)
+    migration.execute(f"BEGIN; INSERT INTO seats VALUES ({database.keys[2]}, 103)")
+    migration.execute("CREATE ROLE agent")
+    migration.execute(f"INSERT INTO seats VALUES ({database.keys[0]}, 101)")
+    key = database.keys[2]
+    blocker.execute(f"BEGIN; SELECT FROM seats WHERE service_id = {key} AND seat = 1 FOR UPDATE")
+    buyer.execute("BEGIN; INSERT INTO stations VALUES ('KGX')")
+    buyer.execute(f"INSERT INTO scans VALUES ({key}, 1)")
+    start_call(buyer.execute, "COMMIT")
+    database.wait_for_waiters(2, 1)
+    administrator.execute("SET holdfast.roll_back_in_doubt = on; SET lock_timeout = '10s'")
+    administrator.execute(ABANDONMENT)
+    with pytest.raises(errors.OperationalError):
+        migration.execute("COMMIT")
+    assert query_value(administrator, "SELECT count(*) FROM seats WHERE seat > 100") == 0
+
+
 @pytest.mark.parametrize(
     "statement", ["SELECT create_distributed_table('refunds', 'id')", "CREATE SEQUENCE numbers"]
 )

@@ -269,7 +269,8 @@ void abandon_pair(PairIndex pair, ExecutionContext& context) {
 
 void lock_for_absent_removal(PairIndex coordinator, ExecutionContext& context) {
   wait_for_catalog_decisions(coordinator, context);
-  if (context.session.get_setting(kInDoubtRollbackSetting) != "on") {
+  const bool is_rollback_permitted = context.session.get_setting(kInDoubtRollbackSetting) == "on";
+  if (!is_rollback_permitted) {
     const auto has_writes = [&](SessionId holder_id) {
       context.access.assert_write_thread();
       return context.access.get_manager().versions.get_table().find_transaction(holder_id) !=
@@ -283,12 +284,12 @@ void lock_for_absent_removal(PairIndex coordinator, ExecutionContext& context) {
         context);
   }
   lock_shard_map(context);
-  // Such a branch ends only after the removal. Any other holder of the lock has sent work to
-  // `coordinator`, and cannot commit writes without its vote.
-  const auto holds_pair_list = [&](SessionId holder_id) {
-    return holds_lock(holder_id, kPairListLockKey, context);
+  // A branch that ends only after the removal may hold the lock, or block a holder. Any other
+  // holder sends work to `coordinator`, and cannot commit writes without its vote.
+  const auto may_block_lock = [&](SessionId holder_id) {
+    return is_rollback_permitted || holds_lock(holder_id, kPairListLockKey, context);
   };
-  if (list_branch_names(coordinator, holds_pair_list, context).empty())
+  if (list_branch_names(coordinator, may_block_lock, context).empty())
     run_operation(PairListLock{}, context);
 }
 
