@@ -10,7 +10,7 @@
 **Fix.** A generated column follows the writer's session, also in `extra_float_digits`. So does a new unique index or exclusion constraint with a constant abbreviation. A writer finds its old entries
 as it does for [a routine that has changed](index-entry-outlives-row.md), and no query relies on them. A stored flag marks these indexes: rebuilding the earlier ones could have found duplicates, and blocked their writers.
 
-**Remaining.** A partition key keeps the defaults. [A zone in a column](unique-index-ignores-zone-of-session.md) was fixed later.
+**Remaining.** An index that takes the zone from a column keeps the defaults, because queries use it, and so does a partition key.
 
 **Cost.** As in PostgreSQL, sessions in different zones can now store the same time twice under such an index.
 

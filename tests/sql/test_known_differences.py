@@ -10,6 +10,13 @@ COLUMN = """CREATE DOMAIN amount AS numeric(6, 2) CHECK (VALUE > 0);
 ELEMENT = """CREATE DOMAIN amount AS numeric(6, 2);
     CREATE FUNCTION set_first(prices anyelement) RETURNS text LANGUAGE plpgsql
         AS 'BEGIN prices[1] := 1.234; RETURN prices; END'"""
+ZONE_COLUMN = """SET TIME ZONE 'Asia/Shanghai';
+    CREATE TABLE runs (departure timestamptz, zone text);
+    CREATE UNIQUE INDEX ON runs (date_trunc('day', departure, zone));
+    INSERT INTO runs VALUES ('2027-01-06 01:00', 'CST')"""
+ZONE_CONSTANT = """SET TIME ZONE 'Asia/Shanghai'; CREATE TABLE runs (id int, departure timestamptz);
+    CREATE UNIQUE INDEX ON runs (date_trunc('day', departure, 'CST'));
+    INSERT INTO runs VALUES (1, '2027-01-06 01:00')"""
 DOCUMENTS = """CREATE TABLE documents (words tsvector) PARTITION BY RANGE (words);
     CREATE TABLE low PARTITION OF documents FOR VALUES FROM (MINVALUE) TO ('b');
     CREATE TABLE high PARTITION OF documents DEFAULT; INSERT INTO documents VALUES ('aa')"""
@@ -30,6 +37,15 @@ CASES = {
         "SELECT a::text FROM (SELECT ARRAY[1::amount] UNION SELECT ARRAY[1.234]) AS prices (a)",
     ),
     "domain_in_an_element_argument": (ELEMENT, "SELECT set_first(ARRAY[1::amount])"),
+    "abbreviation_in_a_column": (
+        ZONE_COLUMN,
+        "INSERT INTO runs VALUES ('2027-01-05 23:00', 'CST')",
+    ),
+    "abbreviation_after_a_rewrite": (
+        ZONE_CONSTANT,
+        "SET TIME ZONE 'UTC'; ALTER TABLE runs ADD PRIMARY KEY (id); SET TIME ZONE 'Asia/Shanghai'",
+        "INSERT INTO runs VALUES (2, '2027-01-06 01:00') ON CONFLICT DO NOTHING",
+    ),
     "range_partitions_of_documents": (DOCUMENTS, "TABLE high"),
     "collation_of_a_simple_case": (COLLATIONS, "SELECT upper(label) FROM labels"),
     "unread_json_surrogate": (r"""SELECT '"\ud800"'::json ->> 0""",),

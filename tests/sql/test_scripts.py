@@ -178,20 +178,3 @@ def test_shared_plan_does_not_hide_the_element_domain_of_an_empty_literal(server
         for number in range(5):
             connection.execute(query % number)
         assert connection.execute(query.replace("%d", "")).fetchone() == ("shared_amount[]",)
-
-
-def test_query_uses_only_the_keys_before_a_zone_column_of_a_unique_index(server_uris):
-    day = "date_trunc('day', departure, zone)"
-    with psycopg.connect(server_uris[1]) as connection:
-        connection.execute(
-            f"""CREATE TABLE zoned_runs (train int, departure timestamptz, zone text);
-            CREATE UNIQUE INDEX zoned_runs_index ON zoned_runs (train, {day});
-            SET TIME ZONE 'Asia/Shanghai';
-            INSERT INTO zoned_runs VALUES (1, '2027-01-06 12:00Z', 'CST');
-            SET TIME ZONE 'UTC'"""
-        )
-        query = f"SELECT train FROM zoned_runs WHERE train = 1 AND {day} = '2027-01-06 06:00Z'"
-        rows = connection.execute(query).fetchall()
-        plan = connection.execute("EXPLAIN " + query).fetchall()
-        connection.rollback()
-        assert rows == [(1,)] and "zoned_runs_index" in str(plan)

@@ -102,7 +102,7 @@ const Function* select_zone_variant(BinderState& state, const Function& function
       const bool is_abbreviation = zone.kind == ExpressionKind::kConstant &&
                                    !zone.constant.is_null() &&
                                    is_local_abbreviation(zone.constant.get_string());
-      return is_abbreviation || zone.has_slot ? &variant.function : &function;
+      return is_abbreviation ? &variant.function : &function;
     }
     if (!get_slots(zone).empty())
       return depends_on_session_zone(state, function) ? &variant.function : &function;

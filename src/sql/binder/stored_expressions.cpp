@@ -8,7 +8,6 @@
 #include "sql/binder/expression_lowering.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/sequences.h"
-#include "sql/functions/session_zone_variants.h"
 #include "sql/resolved/dependencies.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolver/resolver.h"
@@ -61,22 +60,6 @@ ExpressionOptions make_column_options(const TableDefinition* table,
           .target_type = column.type_id,
           .target_modifier = column.type_modifier,
           .target_column_name = column.name};
-}
-
-// Returns null unless `node` is a call that takes a zone name from the row. The result equals no
-// call of a query, because those have the `index` 0.
-ExpressionPtr mark_zone_column_call(const ExpressionPtr& node) {
-  if (node->kind != ExpressionKind::kCall) return nullptr;
-  for (const SessionZoneVariant& variant : get_session_zone_variants()) {
-    if (variant.function.name != node->function->name ||
-        variant.function.parameter_types != node->function->parameter_types ||
-        !node->arguments[variant.zone_argument_index]->has_slot)
-      continue;
-    Expression call = *node;
-    call.index = 1;
-    return make_expression(std::move(call));
-  }
-  return nullptr;
 }
 
 ExpressionPtr lower_key(Scope& scope, const TableDefinition& table, const IndexKey& key,
@@ -156,8 +139,8 @@ ExpressionPtr bind_column_default(BinderState& state, const ColumnDefinition& co
   });
 }
 
-std::vector<BoundIndex> bind_declared_indexes(BinderState& state, const TableDefinition& table,
-                                              Slot first_slot) {
+std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& table,
+                                     Slot first_slot) {
   const ScopedAssignment guard(state.ignores_session_settings, true);
   Scope scope = make_row_scope(state, first_slot);
   std::vector<BoundIndex> indexes;
@@ -178,19 +161,9 @@ std::vector<BoundIndex> bind_declared_indexes(BinderState& state, const TableDef
   return indexes;
 }
 
-std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& table,
-                                     Slot first_slot) {
-  std::vector<BoundIndex> indexes = bind_declared_indexes(state, table, first_slot);
-  for (BoundIndex& index : indexes) {
-    if (!index.definition->reads_session_abbreviations) continue;
-    for (ExpressionPtr& key : index.keys) key = rewrite_expression(key, mark_zone_column_call);
-  }
-  return indexes;
-}
-
 std::vector<BoundIndex> bind_written_indexes(BinderState& state, const TableDefinition& table,
                                              Slot first_slot) {
-  std::vector<BoundIndex> indexes = bind_declared_indexes(state, table, first_slot);
+  std::vector<BoundIndex> indexes = bind_indexes(state, table, first_slot);
   const ScopedAssignment settings_guard(state.ignores_session_settings, true);
   const ScopedAssignment abbreviation_guard(state.reads_session_abbreviations, true);
   Scope scope = make_row_scope(state, first_slot);

@@ -23,10 +23,6 @@ StandaloneExpression lower_standalone_expression(const ResolvedPtr& expression,
 ExpressionPtr bind_column_default(BinderState& state, const ColumnDefinition& column);
 std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& table,
                                      Slot first_slot);
-// Like bind_indexes(), for ON CONFLICT: a key that depends on the zone of each writer still equals
-// the expression that declared it.
-std::vector<BoundIndex> bind_declared_indexes(BinderState& state, const TableDefinition& table,
-                                              Slot first_slot);
 // Like bind_indexes(), with the expressions from which a writer computes the entries.
 std::vector<BoundIndex> bind_written_indexes(BinderState& state, const TableDefinition& table,
                                              Slot first_slot);

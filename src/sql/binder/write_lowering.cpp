@@ -197,7 +197,7 @@ std::vector<std::size_t> find_matching_indexes(Scope& scope, const TableDefiniti
 
   std::vector<std::size_t> arbiters;
   const std::vector<BoundIndex> indexes =
-      bind_declared_indexes(scope.state, table, scope.relations[0].first_slot);
+      bind_indexes(scope.state, table, scope.relations[0].first_slot);
   for (std::size_t position = 0; position < indexes.size(); ++position) {
     const BoundIndex& index = indexes[position];
     const bool is_match =

@@ -132,14 +132,6 @@ bool has_routine_call(const StoredExpression& expression) {
   return has_call;
 }
 
-bool reads_column(const ResolvedExpression& expression) {
-  bool has_column = false;
-  visit_nodes(expression, {[&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
-                has_column |= node.has_node<resolved::Column>();
-              }});
-  return has_column;
-}
-
 bool is_writing_action(ReferentialAction action) {
   return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
 }
@@ -193,10 +185,8 @@ bool has_zone_abbreviation(const StoredExpression& expression) {
   bool has_abbreviation = false;
   const auto check_node = [&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
     const ResolvedExpression* zone = find_zone_argument(node);
-    if (zone == nullptr) return;
-    const std::string_view name = find_zone_name(*zone).value_or("");
-    has_abbreviation |= (!name.empty() && is_local_abbreviation(name)) ||
-                        (zone->type.id != TypeId::kInterval && reads_column(*zone));
+    const std::string_view name = zone != nullptr ? find_zone_name(*zone).value_or("") : "";
+    has_abbreviation |= !name.empty() && is_local_abbreviation(name);
   };
   if (!expression.bytes.empty()) visit_nodes(*decode_expression(expression), {check_node});
   return has_abbreviation;

@@ -19,7 +19,7 @@ bool is_index_outdated(const IndexDefinition& index);
 // A routine that is declared IMMUTABLE can change its results.
 bool has_routine_in_keys(const IndexDefinition& index);
 bool has_routine_in_predicate(const IndexDefinition& index);
-// Returns whether `expression` passes a column or a constant abbreviation as a time zone.
+// Returns whether `expression` passes a constant that can be an abbreviation as a time zone.
 bool has_zone_abbreviation(const StoredExpression& expression);
 // Sets IndexDefinition::reads_session_abbreviations for a new index.
 void choose_abbreviation_source(IndexDefinition& index);
