@@ -22,8 +22,10 @@ of the values so far, and by at least 4,096, so `nextval` rarely waits. It waits
 Carrying each connection's `currval` to its other pairs was rejected: it misses a value that another connection of a pool stores.
 
 **Still open.** A pair that returns values while it reaches no other, and is then promoted, leaves the last two cases. If all pairs lose a bound, they repeat only values that no row has.
-`test_last_value_is_beyond_the_values_of_an_isolated_pair` shows the first, and is expected to fail. No surviving disk has anything that bounds those values, so no change was tried:
+`test_last_value_is_beyond_the_values_of_an_isolated_pair` shows the first, and is expected to fail. No surviving disk has anything that bounds those values, so a fix has two choices:
 either `nextval` fails at its bound while the other pairs are down, or each such promotion gives up the rest of the sequence's range.
+An attempt took the first: `BoundAnnouncer` repeated a batch until another pair had answered. With the other of two pairs down, `nextval` on a healthy pair then blocked at its bound until `statement_timeout`.
+That turns the outage of one pair into an outage of the other's inserts, to protect against the further loss of both of its members, so it was not kept.
 
 **Cost.** Each promotion halves one pair's share and wastes another's. A statement that draws a value in an open transaction takes one log sync longer.
 A promotion also skips up to 4,096 values, or an eighth of those so far.
