@@ -78,7 +78,6 @@ Another model, which had written none of the changes, read them. It left out `te
 | `test_cycle_through_concurrent_ddl_is_broken` closes its cycle with `LOCK` | Kept, because a build no longer blocks the former write. That schedule had no test left, and is now `test_writer_for_which_concurrent_ddl_waits_is_not_stuck_on_another_pair`. |
 | `test_lookup_by_a_zone_does_not_depend_on_the_writer` upserts before it changes the zone (72742657) | Kept, because the former result differed from PostgreSQL 18's. The former order is compared with that server in `test_upsert_by_an_abbreviation_from_another_zone_matches_postgres`. |
 | Role changes no longer wait for an open password change | The new tests never checked that the password's commit keeps those changes, and had dropped `NOLOGIN`. `test_password_change_keeps_the_role_changes_that_overtook_it` does both. The timeout of 5 s instead of 200 ms is as strict, since the holder stays open. |
-| `wait_for_database` in `test_shard_moves.py` and `test_restore_of_changed_pairs.py` | It avoids [a bug](bugs/new-database-is-unknown-to-gateway.md) that neither test aims at. |
 | `test_restarted_handlers.py`, `test_subscription_limits.py`, `test_forced_promotion.py`, `test_job_queues.py`, `test_asyncpg_user_types.py` | Kept. Each runs at least the former statements, and asserts more. |
 | Cases left `test_known_differences.py` and `test_open_bugs.py` | Kept. They are ordinary tests now, in the scripts `element_domains`, `search_order`, `stored_abbreviations` and `changed_index_functions`, and in `test_lost_sessions.py` and `test_job_queues.py`. |
 | Generated scripts no longer bound their refused statements | Stricter: every refusal is now a difference. |

@@ -13,7 +13,7 @@ from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, run_holdfast, wait
 from node_tools import kill_nodes
 from postgres_tools import query_value
 from psycopg import errors
-from recovery_tools import run_command, wait_for_database
+from recovery_tools import run_command
 
 
 def list_login_options(cluster):
@@ -289,7 +289,6 @@ def test_pairs_of_different_backups_are_refused(
     wait_until(
         lambda: run_holdfast("database", "create", "rail", *options, *create[1:]).returncode == 0
     )
-    wait_for_database(fleet, "rail")
     check_seats(fleet)
 
 

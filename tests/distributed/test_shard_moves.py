@@ -18,7 +18,7 @@ from distributed_database import (
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_cluster, run_holdfast, wait_until
 from postgres_tools import query_column, query_value, start_call
 from psycopg import errors
-from recovery_tools import run_command, wait_for_database
+from recovery_tools import run_command
 
 MOVE_KEY = "SELECT holdfast_move_shards(holdfast_key_shard({0}), holdfast_key_shard({0}), {1})"
 
@@ -253,7 +253,6 @@ def run_sales(cluster):
 def test_pairs_join_and_leave_under_load(create_cluster):
     cluster = create_cluster(pairs=3, buffer_pool="64MB")
     run_database_command(cluster, "database", "create", "--pairs", "pair1", "pair2")
-    wait_for_database(cluster, "rail")
     idle_connections = [cluster.open_connection(dbname="rail") for _ in range(8)]
     idle_connections[0].execute(
         f"""{SCHEMA};

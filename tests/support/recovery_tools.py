@@ -9,7 +9,6 @@ import subprocess
 import tomllib
 from contextlib import ExitStack, contextmanager
 
-import psycopg
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, run_holdfast, wait_until
 from holdfast_tools.ports import reserve_ports
 from node_tools import kill_nodes, list_all_nodes
@@ -20,27 +19,12 @@ def list_fencing_options(cluster):
     return [f"--powered-off={node.name}" for node in list_all_nodes(cluster) if node.pid is None]
 
 
-def wait_for_database(cluster, name):
-    """A gateway learns a new name from etcd, possibly after the creating command has exited."""
-
-    def is_known():
-        try:
-            cluster.open_connection(dbname=name).close()
-        except psycopg.OperationalError as error:
-            return f'database "{name}" does not exist' not in str(error)
-        return True
-
-    wait_until(is_known)
-
-
 def run_command(cluster, *arguments, expected_error=None):
     if arguments[0] == "promote":
         arguments += tuple(list_fencing_options(cluster))
     result = run_holdfast(*arguments, "--data-dir", cluster.directory)
     assert (result.returncode == 0) == (expected_error is None), result.stderr
     assert (expected_error or "") in result.stderr
-    if arguments[:2] == ("database", "create") and expected_error is None:
-        wait_for_database(cluster, arguments[2])
     return result.stdout
 
 
