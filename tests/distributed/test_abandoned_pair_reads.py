@@ -6,7 +6,8 @@ import signal
 import pytest
 from distributed_database import sell_seat
 from holdfast_tools.cluster import wait_until
-from postgres_tools import query_value
+from node_tools import kill_nodes
+from postgres_tools import query_value, start_call
 from psycopg import errors
 from recovery_tools import run_command
 
@@ -30,7 +31,7 @@ def test_idle_transaction_does_not_prolong_stale_reads(create_database, next_ste
         os.kill(database.cluster.fetch_status()["etcd"]["pid"], signal.SIGKILL)
         administrator.execute("SELECT holdfast_abandon_pair(2)")
         try:
-            wait_until(lambda: count_seats() == 0, timeout_s=30)
+            wait_until(lambda: count_seats() == 0, timeout_s=10)
             if next_step == "takeover":
                 primary.send_signal(signal.SIGKILL)
             with pytest.raises(errors.TransactionRollback, match="abandoned"):
@@ -56,3 +57,25 @@ def test_open_transaction_commits_no_later_write_on_the_first_pair(create_databa
         buyer.execute("INSERT INTO seats SELECT generate_series(1, 60), 99")
         buyer.execute("COMMIT")
     assert query_value(administrator, "SELECT count(*) FROM seats WHERE seat = 99") == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="a request waits 30 s for the pair that it was sent to"
+)
+def test_prepared_statement_avoids_a_killed_and_abandoned_pair(create_database):
+    database = create_database(2, spares=0)
+    cluster = database.cluster
+    administrator, reader = database.open_connection(), database.open_connection()
+
+    def count_seats(key):
+        query = "SELECT count(*) FROM seats WHERE service_id = %s"
+        return reader.execute(query, [key], prepare=True).fetchone()[0]
+
+    sell_seat(administrator, database.keys[0], "Bob")
+    administrator.execute("SET holdfast.compare_catalogs = off")
+    for key in database.keys[1], database.keys[1], database.keys[0]:
+        assert count_seats(key) == 5
+    kill_nodes(cluster, cluster.fetch_pair(1).nodes)
+    os.kill(cluster.fetch_status()["etcd"]["pid"], signal.SIGKILL)
+    administrator.execute("SELECT holdfast_abandon_pair(2)")
+    assert start_call(count_seats, database.keys[1]).result(timeout=10) == 0
