@@ -108,6 +108,24 @@ def test_array_comparison_does_not_ignore_an_operator_on_a_domain(server_uris, a
             connection.execute(f"SELECT 'A'::code = ANY ({array})")
 
 
+@pytest.mark.parametrize(
+    "operand", ["ARRAY['A']", "ARRAY['A'::mail.code, NULL]", "SELECT 'A'::text", "'{A}'::text[]"]
+)
+def test_any_does_not_ignore_the_operator_of_the_written_schema(server_uris, operand):
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute(
+            """CREATE SCHEMA mail; CREATE DOMAIN mail.code AS text;
+            CREATE FUNCTION is_equal(mail.code, mail.code) RETURNS bool
+                RETURN lower($1) = lower($2);
+            CREATE OPERATOR mail.= (
+                LEFTARG = mail.code, RIGHTARG = mail.code, FUNCTION = is_equal)"""
+        )
+        query = f"SELECT 'a'::mail.code OPERATOR(pg_catalog.=) ANY ({operand})"
+        assert not connection.execute(query).fetchone()[0]
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(query.replace("pg_catalog", "mail"))
+
+
 def test_values_has_the_column_limit_of_a_query(servers):
     for column_count in (1664, 1665):
         servers.compare_statement(f"VALUES ({', '.join(['1'] * column_count)})")

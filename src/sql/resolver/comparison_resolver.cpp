@@ -220,6 +220,14 @@ ResolvedList compare_with_each_value(ResolverState& state, std::string_view name
       fmt::format("the user-defined operator {} is not supported in this construct", name));
 }
 
+// Throws 0A000 if the schema of OPERATOR() has a user-defined operator that accepts the types.
+void reject_qualified_operator(const ResolverState& state, const ast::RelationName& name,
+                               TypeId left_type, TypeId right_type, ast::Location location) {
+  if (!name.schema.empty() && name.schema != kCatalogSchema &&
+      find_declared_operator(state, name, std::array{left_type, right_type}))
+    throw_unsupported_operator(name.name, location);
+}
+
 // Returns the arguments of an ANY or ALL subquery.
 ResolvedList compare_with_outputs(NameScope& scope, const ast::Subquery& node,
                                   const ResolvedQuery& query, ast::Location location) {
@@ -239,6 +247,7 @@ ResolvedList compare_with_outputs(NameScope& scope, const ast::Subquery& node,
     const ResolvedList pair = {operands[index], columns[index]};
     if (find_domain_operator(scope.state, name, pair))
       throw_unsupported_operator(name.name, location);
+    reject_qualified_operator(scope.state, name, pair[0]->type.id, pair[1]->type.id, location);
     // compare_fields() would find an operator on the domains in another schema.
     if (find_domain_operator(scope.state, {.name = name.name}, pair)) {
       operands[index] = replace_domain(operands[index], kNoObject);
@@ -451,8 +460,10 @@ ResolvedPtr resolve_array_comparison(NameScope& scope, const ast::ArrayCompariso
   const ast::RelationName name = split_operator_name(node.operator_name);
   const RoutinePtr routine = find_domain_operator(
       scope.state, name, {left, make_resolved(resolved::Constant{}, element_type)});
-  if (!routine)
+  if (!routine) {
+    reject_qualified_operator(scope.state, name, left->type.id, element_type.id, location);
     return make_array_comparison(scope.state, name.name, node.is_all, left, array, location);
+  }
   const ResolvedList& elements = array->arguments;
   if (!array->has_node<resolved::ArrayConstructor>() || elements.empty() ||
       routine->result_type != TypeId::kBool || routine->returns_set ||
