@@ -6,6 +6,6 @@
 
 **Cause.** The table of an action stayed in use only if it had triggers or further actions. That sufficed until [triggers preceded the checks](action-checks-precede-triggers.md).
 
-**Fix.** It also stays in use if the action has queued a check. In a distributed database, only the rows of the trigger's own pair count.
+**Fix.** It also stays in use if the action has queued a check. [The other pairs](trigger-ddl-voids-action-of-another-pair.md) do the same.
 
 **Test.** The end of `tests/sql/scripts/checks_beside_triggers.18.sql`.

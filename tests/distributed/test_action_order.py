@@ -226,3 +226,43 @@ def test_trigger_cannot_satisfy_an_earlier_check_of_another_pair(database):
                 connection, format_schema("CASCADE"), statements, is_distributed=True
             )
             assert result == "23503"
+
+
+@pytest.mark.parametrize("pair_number", [1, 2])
+@pytest.mark.parametrize("statement", ["DELETE FROM fares", "UPDATE fares SET id = 2"])
+def test_trigger_cannot_rewrite_the_key_of_a_queued_action(database, statement, pair_number):
+    actions = "ON DELETE CASCADE ON UPDATE CASCADE"
+    with (
+        database.open_connection(prepare_threshold=None) as connection,
+        connection.transaction(force_rollback=True),
+    ):
+        connection.execute(
+            f"""CREATE SCHEMA action_order; SET LOCAL search_path = action_order;
+            CREATE TYPE class AS ENUM ('first'); CREATE TABLE fares (id int PRIMARY KEY);
+            CREATE TABLE bookings (id int, class class, fare int REFERENCES fares {actions},
+                PRIMARY KEY (id, class, fare));
+            CREATE TABLE meals (id int PRIMARY KEY, class class, fare int)"""
+        )
+        for table in "meals", "bookings":
+            connection.execute(f"SELECT create_distributed_table('{table}', 'id')")
+        key = query_value(
+            connection,
+            "SELECT min(id) FROM generate_series(1, 99) id "
+            f"WHERE holdfast_key_pair(id) = {pair_number}",
+        )
+        connection.execute(
+            f"""ALTER TABLE meals ADD FOREIGN KEY (id, class, fare) REFERENCES bookings {actions};
+            INSERT INTO fares VALUES (1); INSERT INTO bookings VALUES ({key}, 'first', 1);
+            INSERT INTO meals VALUES ({key}, 'first', 1)"""
+        )
+        rename = "ALTER TYPE class RENAME VALUE 'first' TO 'premium'"
+        with pytest.raises(psycopg.errors.ObjectInUse), connection.transaction():
+            connection.execute(format_trigger(rename))
+            connection.execute(statement)
+        # A trigger can create a table, and the end of the statement releases the others.
+        connection.execute(format_trigger("CREATE TABLE refunds (id int)"))
+        connection.execute(f"{statement}; {rename}")
+        bookings, meals = (
+            connection.execute(f"TABLE {table}").fetchall() for table in ("bookings", "meals")
+        )
+        assert bookings == meals == ([(key, "premium", 2)] if "UPDATE" in statement else [])

@@ -359,7 +359,16 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
   if (context.distribution->is_origin()) run_returned_assignments(operations, context);
   std::optional<RowBatchApplier> applier;
   const Overloaded dispatch_operation{
-      repeat_statement,
+      [&](const RepeatedStatement& repetition) {
+        // The DDL of a trigger must not invalidate the entries that earlier actions have queued.
+        std::vector<TreeId> used_ids;
+        if (applier) used_ids = applier->list_used_objects();
+        used_ids.insert(used_ids.end(), context.cursor_object_ids.begin(),
+                        context.cursor_object_ids.end());
+        const ScopedAssignment<std::span<const TreeId>> use_ids(context.cursor_object_ids,
+                                                                used_ids);
+        repeat_statement(repetition);
+      },
       [&](const SettingOverrides& overrides) { override_applier.apply_overrides(overrides); },
       [&](const auto& operation) {
         access.run_on_write_thread([&] { run_operation(operation, context); });

@@ -195,6 +195,7 @@ struct RowBatchApplier::OpenStatement {
   StatementRuntime runtime;
   ForeignKeyEnforcer foreign_keys{runtime};
   TableWriters writers{runtime, &foreign_keys};
+  std::set<TreeId> used_ids;
 };
 
 RowBatchApplier::RowBatchApplier(ExecutionContext& context, OperationResult& result)
@@ -219,7 +220,9 @@ void RowBatchApplier::apply_batch(const RowBatch& batch) {
        statement->runtime.check_interrupts()) {
     const auto change = decoder.read_value<RowChange>();
     if (change.table_id == kNoObject) {
-      statement->foreign_keys.apply_progress(decode_value<ActionProgress>(change.new_value));
+      const std::vector<TreeId> used_ids =
+          statement->foreign_keys.apply_progress(decode_value<ActionProgress>(change.new_value));
+      statement->used_ids.insert(used_ids.begin(), used_ids.end());
       continue;
     }
     try {
@@ -255,6 +258,13 @@ void RowBatchApplier::apply_change(const RowChange& change, TableWriter& writer,
     append_encoded(returned_batch.changes, change);
     result_.map_version = map.version;
   }
+}
+
+std::vector<TreeId> RowBatchApplier::list_used_objects() const {
+  std::vector<TreeId> ids;
+  for (const auto& [depth, statement] : statements_by_depth_)
+    ids.insert(ids.end(), statement->used_ids.begin(), statement->used_ids.end());
+  return ids;
 }
 
 void RowBatchApplier::finish_statements() {

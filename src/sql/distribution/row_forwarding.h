@@ -77,6 +77,8 @@ class RowBatchApplier {
   void apply_batch(const RowBatch& batch);
   // Follows the last batch.
   void finish_statements();
+  // Returns the objects that the queued actions and checks of unfinished statements refer to.
+  [[nodiscard]] std::vector<TreeId> list_used_objects() const;
 
  private:
   struct OpenStatement;

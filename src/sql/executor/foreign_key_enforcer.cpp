@@ -414,7 +414,7 @@ void ForeignKeyEnforcer::send_progress(const ActionProgress& progress) {
   triggers_.record_actions(pending_actions_.get_row_count(), pending_actions_.get_row_count());
 }
 
-void ForeignKeyEnforcer::apply_progress(const ActionProgress& progress) {
+std::vector<TreeId> ForeignKeyEnforcer::apply_progress(const ActionProgress& progress) {
   ObjectUseScope written_tables(runtime_.get_context());
   runtime_.get_access().advance_command();
   ++statement_number_;  // A trigger may have changed the definition of an open table.
@@ -431,6 +431,8 @@ void ForeignKeyEnforcer::apply_progress(const ActionProgress& progress) {
   }
   ++statement_number_;
   if (progress.appends_barrier) append_shared_entry({.kind = kPlaceholderKind});
+  const std::span<const TreeId> used_ids = runtime_.get_context().cursor_object_ids;
+  return {used_ids.begin(), used_ids.end()};
 }
 
 void ForeignKeyEnforcer::schedule_check(const ForeignKeyDefinition& foreign_key,

@@ -61,7 +61,8 @@ class ForeignKeyEnforcer {
   void finish_statement();
 
   // On a participant: runs the queued actions up to `progress`, ahead of finish_statement().
-  void apply_progress(const ActionProgress& progress);
+  // Returns the ExecutionContext::cursor_object_ids that must apply to DDL until then.
+  [[nodiscard]] std::vector<TreeId> apply_progress(const ActionProgress& progress);
 
   // Stores the checks that would fail as if they were deferred. COPY runs them in its last piece,
   // because a later row or an AFTER trigger may satisfy them.
