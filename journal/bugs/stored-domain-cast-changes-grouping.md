@@ -11,5 +11,7 @@ Other views failed with 42803 or 42702, or did not use an index on an expression
 
 **Remaining.** A cast inside a subquery still counts if that subquery is a grouping key.
 PostgreSQL takes `p::int::bigint` and `p::bigint` for two grouping keys. Here they are one, with or without a view, as in the releases.
+With `m` of a domain over `numeric(5,1)`, the output `m::numeric(5,1)` beside `ROLLUP (m::numeric)` gives 42803, which 38efb546 accepted. The output probably loses its cast and becomes the bare column, while the key remains an expression.
+That was not traced, and no fix was attempted. `tests/sql/test_known_differences.py` has an expected failure for each of these two.
 
 **Tests.** `tests/sql/scripts/grouped_domain_casts.18.sql` and `test_view_that_casts_an_expression_to_its_base_type_uses_the_index`.

@@ -29,6 +29,14 @@ OPERATOR = """CREATE DOMAIN code AS text;
     CREATE FUNCTION is_equal(code, code) RETURNS bool RETURN lower($1) = lower($2);
     CREATE OPERATOR = (LEFTARG = code, RIGHTARG = code, FUNCTION = is_equal)"""
 CODES = "CREATE TABLE codes AS SELECT 'a'::code AS a"
+PAYMENTS = """CREATE DOMAIN seat AS int; CREATE DOMAIN amount AS numeric(5, 1);
+    CREATE TABLE payments (p seat, m amount); INSERT INTO payments VALUES (1, 1.5)"""
+DEFERRED_TRIGGER = """CREATE TABLE fares (id int PRIMARY KEY); INSERT INTO fares VALUES (1);
+    CREATE TABLE bookings (fare int REFERENCES fares INITIALLY DEFERRED);
+    CREATE FUNCTION restore_fare() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO fares VALUES (1); RETURN NULL; END';
+    CREATE CONSTRAINT TRIGGER "Earlier" AFTER DELETE ON fares INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION restore_fare(); INSERT INTO bookings VALUES (1)"""
 
 CASES = {
     "domain_in_a_created_column": (COLUMN, "SELECT count(*) FROM fares"),
@@ -55,6 +63,20 @@ CASES = {
     "domain_operator_with_an_untyped_branch": (
         OPERATOR,
         "SELECT 'A'::code = ANY (coalesce(ARRAY['a'::code], '{b}'))",
+    ),
+    "rollup_of_a_domain_cast_without_modifier": (
+        PAYMENTS,
+        "SELECT m::numeric(5, 1) FROM payments GROUP BY ROLLUP (m::numeric) ORDER BY 1",
+    ),
+    "rollup_of_two_casts_from_a_domain": (
+        PAYMENTS,
+        "SELECT p::int::bigint, p::bigint FROM payments "
+        "GROUP BY ROLLUP (p::int::bigint, p::bigint) ORDER BY 1, 2",
+    ),
+    "deferred_trigger_before_a_deferred_check": (DEFERRED_TRIGGER, "DELETE FROM fares"),
+    "qualified_operator_with_any": (
+        OPERATOR,
+        "SELECT 'A'::code OPERATOR(public.=) ANY (ARRAY['a'])",
     ),
     "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
     "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),
