@@ -8,6 +8,9 @@
 
 **Fix.** A log that has published a later epoch at a lower LSN has diverged, and does not lag. The node then reports the error at once, and its lag grows.
 
-**Still open, by reading.** If the lost history had takeovers, the archive's epoch can be the higher one, and the error still waits for the LSN. If the two epochs are equal, positions cannot show the divergence.
+**A later epoch.** Each recovery adds a random step of up to a billion to the epoch. If the lost log had recoveries of its own, the archive's epoch is often the higher one, and the error still waited for the LSN.
+A primary that commits has every published frame, so it now reports an archive that ends after its log, in any epoch. The random step makes equal epochs improbable.
 
-**Test.** `test_pair_on_old_disks_reports_an_archive_that_is_ahead`.
+**Limits.** With a higher epoch in the archive, the lag stays at zero until the log passes the archive's LSN. By reading, a replaced primary that has not yet learned of its successor can show the error too.
+
+**Tests.** `test_pair_on_old_disks_reports_an_archive_that_is_ahead`, `test_pair_on_old_disks_reports_an_archive_of_a_later_epoch`.

@@ -1,5 +1,9 @@
 #include "failover/replica_resources.h"
 
+#include <fmt/core.h>
+
+#include <stdexcept>
+
 #include "common/check.h"
 #include "txn/version_store.h"
 
@@ -116,7 +120,16 @@ BackupPiece ReplicaResources::wait_for_backup_piece(const BackupRequest& request
 
 LogPiece ReplicaResources::wait_for_log_piece(const LogRequest& request) {
   while (true) {
-    if (auto piece = get_intact_source().take_log_piece(request)) return std::move(*piece);
+    std::optional<LogPiece> piece = get_intact_source().take_log_piece(request);
+    // Only the other nodes, and a former source's primary, can lag behind the archive.
+    if (get_primary() != nullptr && primary_->are_commits_enabled() && !request.max_lsn &&
+        request.archived_position.lsn > data_->get_log().get_end_lsn()) {
+      throw std::runtime_error(
+          fmt::format("the archive ends at {}, which is after the end of the node's log; if the "
+                      "node is still the primary, archive to a new URL",
+                      format_position(request.archived_position)));
+    }
+    if (piece) return std::move(*piece);
     context_.scheduler.sleep_for(std::chrono::milliseconds(1));
   }
 }

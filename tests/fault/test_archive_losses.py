@@ -211,3 +211,34 @@ def test_pair_on_old_disks_reports_an_archive_that_is_ahead(create_cluster, tmp_
     archived_lsn = int(re.search(r"ends at \d+/(\d+), .* new URL", message)[1])
     assert primary.fetch_status()["stream"]["published_lsn"] < archived_lsn
     wait_until(lambda: primary.fetch_status()["archive"]["lag_s"] > 1)
+
+
+def test_pair_on_old_disks_reports_an_archive_of_a_later_epoch(create_cluster, tmp_path):
+    cluster, archive = create_cluster(spares=0), Archive(tmp_path / "archive")
+
+    def list_nodes():
+        return [*cluster.fetch_pair().nodes, *cluster.list_arbiters()]
+
+    archive.enable_for(cluster)
+    commit_sale(cluster, 1)
+    archive.wait_until_current()
+    take_disk_snapshots(list_nodes())
+    take_etcd_snapshot(cluster)
+    # Each recovery adds a random step to the epoch. The sum of four exceeds one in 99% of runs.
+    for _ in range(4):
+        cluster.stop_processes()
+        cluster.start_processes()
+    for sale_id in range(100, 200):
+        commit_sale(cluster, sale_id)
+    archive.wait_until_current()
+    nodes = list_nodes()
+    cluster.kill_gateway()
+    power_off(cluster, nodes)
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+    cluster.start_processes()
+    assert list_sales(cluster) == [1]
+    primary = cluster.find_node("primary")
+    message = wait_until(lambda: primary.fetch_status()["archive"]["error"])
+    archived_lsn = int(re.search(r"ends at \d+/(\d+), .* new URL", message)[1])
+    assert primary.fetch_status()["stream"]["published_lsn"] < archived_lsn
