@@ -46,28 +46,8 @@ bool has_statement_result(std::string_view output) {
   return false;
 }
 
-// Returns whether `output` acknowledges the commit of a transaction in which a command tag has
-// reported a write. `has_write_tag` holds that for the open transaction, and is updated.
-bool scan_for_write_commit(std::string_view output, bool& has_write_tag) {
-  using enum postgres::BackendType;
-  bool has_write_commit = false;
-  bool is_rolled_back = false;
-  bool is_copy_output = false;
-  while (!output.empty()) {
-    const auto [type, body] = postgres::take_backend_message(output);
-    const auto is_tag_of = [&](std::string_view command) {
-      return type == kCommandComplete && body.starts_with(command);
-    };
-    if (is_tag_of("COMMIT") || (type == kReadyForQuery && body == "I")) {
-      has_write_commit |= std::exchange(has_write_tag, false) && !is_rolled_back;
-    } else if (type == kCommandComplete || type == kErrorResponse) {
-      has_write_tag |= (std::ranges::any_of(kWriteCommands, is_tag_of) && !is_tag_of("BEGIN")) ||
-                       (is_tag_of("COPY") && !is_copy_output);
-      is_rolled_back = type == kErrorResponse || is_tag_of("ROLLBACK");
-    }
-    is_copy_output = type == kCopyDone;
-  }
-  return has_write_commit;
+bool reports_committed_writes(const Directive& directive) {
+  return std::holds_alternative<CommittedWrites>(directive);
 }
 
 std::string make_removed_pair_error(PairIndex pair) {
@@ -299,6 +279,10 @@ void RoutedSession::handle_active_reply(ReplyStatus status, std::string_view pay
   directives.clear();
   std::string buffer;
   const std::string_view output = split_directives(payload, directives, buffer);
+  // A drain waits for every writer, so only an abandoned pair commits writes after its removal.
+  if (database_.is_pair_removed(active_->get_pair()) &&
+      std::ranges::any_of(directives, reports_committed_writes))
+    return report_end(make_removed_pair_error(active_->get_pair()));
   const std::string later_directives = postpone_directives(directives, output);
   for (Directive& directive : directives) apply_directive(directive);
   if (redirect_) status = ReplyStatus::kPartial;
@@ -341,10 +325,6 @@ std::string RoutedSession::postpone_directives(std::vector<Directive>& directive
 
 void RoutedSession::deliver_reply(ReplyStatus status, std::string_view output) {
   if (status == ReplyStatus::kPartial && output.empty()) return continue_request();
-  // A drain waits for every writer, so only an abandoned pair commits writes after its removal.
-  if (scan_for_write_commit(output, has_write_tag_) &&
-      database_.is_pair_removed(active_->get_pair()))
-    return report_end(make_removed_pair_error(active_->get_pair()));
   has_request_ = false;
   start_idle_timer();
   observer_.handle_reply(status, output);

@@ -154,7 +154,6 @@ class RoutedSession final : private BranchObserver {
   bool is_movable_ = false;       // See MovableNotice.
   bool is_cancelled_ = false;     // Each pair that continues the request gets the cancel.
   bool is_next_request_cancelled_ = false;
-  bool has_write_tag_ = false;  // A reply in the open transaction had one. Not in the image.
   std::size_t request_size_ = 0;
   SequenceNumber request_number_{1};
   ProfilePointer profile_;

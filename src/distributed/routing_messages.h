@@ -141,8 +141,11 @@ struct IdleTimeout {
   Duration timeout;
 };
 
+// The sender has committed writes in this request. They are lost if it was abandoned.
+struct CommittedWrites {};
+
 using Directive = std::variant<LoginTicket, SessionProfile, MovableNotice, Redirect, BranchCall,
-                               WorkAnswer, IdleTimeout>;
+                               WorkAnswer, IdleTimeout, CommittedWrites>;
 
 void append_routing_input(std::string& output, const RoutingInput& input);
 void append_directive(std::string& output, const Directive& directive);

@@ -13,7 +13,7 @@
 
 namespace holdfast {
 
-inline constexpr std::uint8_t kRoutingVersion = 8;
+inline constexpr std::uint8_t kRoutingVersion = 9;
 // The startup parameter that accompanies kDatabaseParameter.
 inline constexpr const char* kRoutingVersionParameter = "holdfast.routing_version";
 

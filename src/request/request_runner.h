@@ -176,6 +176,7 @@ class RequestRunner {
   // An earlier primary may have sent the whole reply of such a request, so it is never partial.
   bool has_run_final_commit_ = false;
   bool is_reply_implied_by_commit_ = false;
+  bool has_reported_writes_ = false;  // The reply has a CommittedWrites.
   Refusal refusal_ = Refusal::kNone;
   bool was_locking_ = false;  // The transaction used two-phase locking before the unfinished step.
   bool had_uncommitted_work_ = false;  // The result of has_uncommitted_work() at that time.

@@ -9,7 +9,12 @@ from contextlib import ExitStack, contextmanager
 import pytest
 from blocked_commit import create_scans, start_blocked_commit
 from distributed_database import fetch_owners, sell_seat
-from holdfast_tools.cluster import find_serving_process, run_holdfast, wait_until
+from holdfast_tools.cluster import (
+    find_serving_process,
+    kill_serving_process,
+    run_holdfast,
+    wait_until,
+)
 from node_tools import kill_nodes
 from postgres_tools import query_value, start_call
 from psycopg import errors
@@ -143,27 +148,25 @@ def resume_abandoned_pair_without_the_first(database):
         yield
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [
-        INSERT,
-        pytest.param(
-            f"WITH sale AS ({INSERT}) SELECT",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="no command tag reports the write"
-            ),
-        ),
-    ],
-    ids=["insert", "query"],
-)
-def test_gateway_with_etcd_acknowledges_no_commit_of_an_abandoned_pair(create_database, statement):
+@pytest.mark.parametrize("writer", ["insert", "query", "call", "do", "restarted_gateway"])
+def test_gateway_with_etcd_acknowledges_no_commit_of_an_abandoned_pair(create_database, writer):
     database = create_database(2, spares=0)
+    insert = INSERT % database.keys[1]
     connection = database.open_connection()
+    connection.execute(f"CREATE PROCEDURE add_seat() LANGUAGE sql AS $${insert}$$")
+    sell_seat(connection, database.keys[1], "Bob")  # Its session moves to the second pair.
+    statements = {
+        "query": f"WITH sale AS ({insert}) SELECT",
+        "call": "CALL add_seat()",
+        "do": f"DO $$BEGIN {insert}; END$$",
+    }
     connection.execute("BEGIN")
-    connection.execute(statement, [database.keys[1]])
+    connection.execute(statements.get(writer, insert))
+    if writer == "restarted_gateway":
+        kill_serving_process(database.cluster.fetch_status()["gateways"][0]["pid"])
     with resume_abandoned_pair_without_the_first(database):
         error = start_call(connection.execute, "COMMIT").exception(timeout=60)
-    assert isinstance(error, errors.OperationalError)
+    assert "pair 2 has left the database" in str(error)
 
 
 def test_coordinator_refuses_an_abandoned_participant(create_database):
