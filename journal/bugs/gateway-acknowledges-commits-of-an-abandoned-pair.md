@@ -11,7 +11,7 @@ After a takeover in the commit step, the new primary cannot tell whether the tra
 
 **Cost.** Routing version 9, one read of the map history for each commit across pairs, and one directive in each reply with a commit of writes. Neither was measured.
 
-**Failed attempt.** The gateway first inferred writes from command tags. That missed a write in a `SELECT`, `CALL` or `DO`, and one before a restart of the gateway.
+**Failed attempt.** The gateway first inferred writes from command tags. That missed a write in a `SELECT`, `CALL` or `DO`, one before a restart of the gateway, and a `COMMIT` after `ROLLBACK TO SAVEPOINT` in the same request.
 It cannot end every transaction on a removed pair, because those without writes outlast a drain, and the directory does not distinguish the two removals.
 
 **Tests.** `test_coordinator_refuses_an_abandoned_participant`, `test_gateway_with_etcd_acknowledges_no_commit_of_an_abandoned_pair`.

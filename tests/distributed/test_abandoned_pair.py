@@ -148,7 +148,9 @@ def resume_abandoned_pair_without_the_first(database):
         yield
 
 
-@pytest.mark.parametrize("writer", ["insert", "query", "call", "do", "restarted_gateway"])
+@pytest.mark.parametrize(
+    "writer", ["insert", "query", "call", "do", "savepoint", "restarted_gateway"]
+)
 def test_gateway_with_etcd_acknowledges_no_commit_of_an_abandoned_pair(create_database, writer):
     database = create_database(2, spares=0)
     insert = INSERT % database.keys[1]
@@ -164,8 +166,9 @@ def test_gateway_with_etcd_acknowledges_no_commit_of_an_abandoned_pair(create_da
     connection.execute(statements.get(writer, insert))
     if writer == "restarted_gateway":
         kill_serving_process(database.cluster.fetch_status()["gateways"][0]["pid"])
+    commit = "SAVEPOINT sale; ROLLBACK TO sale; COMMIT" if writer == "savepoint" else "COMMIT"
     with resume_abandoned_pair_without_the_first(database):
-        error = start_call(connection.execute, "COMMIT").exception(timeout=60)
+        error = start_call(connection.execute, commit).exception(timeout=60)
     assert "pair 2 has left the database" in str(error)
 
 
