@@ -236,3 +236,25 @@ def test_restarted_pair_does_not_report_its_last_commit(create_database):
     administrator.execute(ABANDONMENT)
     with run_nodes(cluster, nodes):
         assert isinstance(commit.exception(timeout=60), errors.OperationalError)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="participants are checked only before the votes"
+)
+def test_commit_with_an_earlier_vote_fails_after_the_abandonment(create_database):
+    database = create_database(2, spares=0)
+    first_key, second_key = database.keys
+    create_scans(database)
+    administrator, buyer, blocker = (database.open_connection() for _ in range(3))
+    sell_seat(administrator, first_key, "Bob", seat=2)  # Its session moves to the first pair.
+    administrator.execute("SET holdfast.compare_catalogs = off")
+    blocker.execute("BEGIN")
+    blocker.execute(f"SELECT FROM seats WHERE service_id = {first_key} AND seat = 1 FOR UPDATE")
+    buyer.execute("BEGIN")
+    buyer.execute(INSERT, [second_key])
+    buyer.execute(f"INSERT INTO scans VALUES ({first_key}, 1)")  # Its deferred check waits.
+    commit = start_call(buyer.execute, "COMMIT")
+    database.wait_for_waiters(0, 1)
+    start_call(administrator.execute, ABANDONMENT).result(timeout=60)
+    blocker.execute("ROLLBACK")
+    assert isinstance(commit.exception(timeout=60), errors.TransactionRollback)
