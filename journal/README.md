@@ -173,6 +173,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After ALTER COLUMN TYPE, IN, BETWEEN and CASE compared in other types than in PostgreSQL](bugs/altered-type-keeps-shorthands.md)
 - [`ANY` and `ALL` ignored the schema of `OPERATOR()`](bugs/any-ignores-operator-schema.md)
 - [The loss of all primaries took a pair's quorum](bugs/arbiters-are-primaries.md)
+- [A pair on old disks reported no lag and no error while it archived nothing](bugs/archive-ahead-of-old-disks-reports-no-error.md)
 - [`archive enable` on a replica reported a missing primary](bugs/archive-enable-on-replica.md)
 - [`holdfast_archive_lag_seconds` started at 0 after a restart](bugs/archive-lag-restarts-at-zero.md)
 - [A restore gave the data of a drill copy, or of a deposed site](bugs/archive-mixes-two-sites.md)
@@ -279,6 +280,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A deadlock across pairs lasted while its pairs shared none of the first three](bugs/deadlock-without-first-pairs.md)
 - [After a change of the option `user`, default privileges failed, applied to nobody, or reached the wrong role](bugs/default-privileges-after-rename.md)
 - [Deferred checks before a takeover counted as waiting for a standby](bugs/deferred-checks-shorten-commit-wait.md)
+- [Open: a deferred trigger follows the deferred check of its row, whatever its name](bugs/deferred-trigger-follows-deferred-check.md)
 - [A deferred trigger ran as the role at COMMIT](bugs/deferred-trigger-role.md)
 - [Deferred triggers ran inside the commit step, after its validation](bugs/deferred-triggers-after-validation.md)
 - [A SECURITY DEFINER routine used its caller's SUPERUSER attribute](bugs/definer-uses-callers-attributes.md)
@@ -364,6 +366,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A query of all pairs filtered by an old setting that it read through a routine, or in a cursor](bugs/fragments-read-settings-indirectly.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
 - [Functions in a cursor resolved names with the search path of its DECLARE](bugs/functions-ignore-later-search-path.md)
+- [A gateway with etcd acknowledged lost and partial commits of an abandoned pair](bugs/gateway-acknowledges-commits-of-an-abandoned-pair.md)
 - [The idle timeout ended a session that was sending a pipeline or reading a reply](bugs/gateway-activity-counted-as-idle.md)
 - [A gateway authority with a second OU could certify nodes and administrators](bugs/gateway-authority-with-two-units.md)
 - [The gateway closed some connections too early, and others too late](bugs/gateway-closing-connections.md)
@@ -452,6 +455,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An idle transaction kept its locks if the gateway missed the end of its active session](bugs/lost-end-notice-keeps-locks.md)
 - [A lost ALTER TYPE ... ADD VALUE could not be repeated](bugs/lost-enum-label-cannot-be-repeated.md)
 - [After slow answers of etcd, one lost request kept a healthy member from acting for seconds](bugs/lost-etcd-check.md)
+- [A lost pair could not be abandoned beside a joining pair, or beside a second lost pair](bugs/lost-pair-cannot-be-abandoned.md)
 - [A lost rewrite of a table hid its partly committed transactions](bugs/lost-rewrite-hides-split-transaction.md)
 - [A session without a valid role could change the defaults of all roles](bugs/lost-role-changes-all-defaults.md)
 - [A lost table hid its partly committed transactions](bugs/lost-table-hides-split-transaction.md)
@@ -530,6 +534,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [COMMIT PREPARED waits for a standby without a limit](bugs/prepared-decision-never-refused.md)
 - [EXECUTE rounded an argument by another schema's domain](bugs/prepared-domain-resolved-at-execute.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
+- [Prepared transactions that only held locks filled an exhausted disk](bugs/prepared-locks-fill-exhausted-disk.md)
 - [A pair that was still prepared used the old definitions](bugs/prepared-pair-uses-old-definitions.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
 - [A transaction that was prepared after SET ROLE belonged to the login role](bugs/prepared-transaction-owner.md)
@@ -549,6 +554,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
+- [`OPERATOR(schema.=) ANY` used the built-in operator for elements without the domain](bugs/qualified-any-uses-builtin-operator.md)
 - [A query behind the removal of the last other pair got 08P01](bugs/query-behind-last-removal-fails.md)
 - [A query of a materialized view failed instead of waiting for its first REFRESH](bugs/query-fails-beside-first-refresh.md)
 - [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)
@@ -588,6 +594,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A local replica lost its certificates in a power failure](bugs/replica-certificates-not-synced.md)
 - [A subscription fired other triggers than PostgreSQL, and at other times](bugs/replicated-update-fires-wrong-triggers.md)
 - [On a slow link, one bulk write withheld the replies of all sessions](bugs/reply-permits-expire-in-transit.md)
+- [Requests wait 30 s for a pair that was killed and abandoned](bugs/requests-wait-for-an-abandoned-pair.md)
 - [Memory that no limit counted took a node past its documented size](bugs/resident-memory.md)
 - [A takeover failed a large statement with 53200](bugs/restart-doubles-undo.md)
 - [A node that kept restarting on a failed disk was never replaced](bugs/restart-loop-never-replaced.md)
@@ -654,6 +661,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A SIGTERM just after SIGUSR2 skipped the drain](bugs/sigterm-during-gateway-upgrade.md)
 - [Members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
 - [The simulator confirmed every recovery that claimed to have no witness](bugs/simulator-confirms-needless-wait.md)
+- [`site promote` did not name a silent node that could have more commits](bugs/site-promotion-names-no-silent-node.md)
 - [`site promote` chose a node with a deposed history, and lost the commits that had arrived](bugs/site-promotion-takes-deposed-log.md)
 - [A site's promotion discarded an acknowledged commit that had arrived](bugs/site-promotion-voids-arrived-commit.md)
 - [LIMIT with SKIP LOCKED locked rows on every pair](bugs/skip-locked-locks-each-pair.md)
@@ -735,12 +743,14 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A run of dollar signs took quadratic time, and ignored the timeout](bugs/token-estimate-is-quadratic.md)
 - [With a wrong clock, a restored pair reported outcomes for another history's ids](bugs/transaction-ids-repeat-with-wrong-clock.md)
 - [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)
+- [A trigger's DDL invalidated a queued action of another pair](bugs/trigger-ddl-voids-action-of-another-pair.md)
 - [`setval` and `set_config` in a trigger counted only on the first pair](bugs/trigger-effects-stay-on-their-pair.md)
 - [A trigger's writes preceded the foreign key actions of the other pairs](bugs/trigger-precedes-actions-of-other-pairs.md)
 - [A hash join crashed in a build without optimization](bugs/two-classes-with-one-name.md)
 - [The state that moves with a distributed connection had no bound](bugs/unbounded-portable-state.md)
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
 - [Undoing a deletion silently ended the archive](bugs/undone-deletion-ends-archive.md)
+- [A unique index reads an abbreviation in a column by the defaults](bugs/unique-index-ignores-zone-of-session.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
 - [After a takeover, the retry of a failed snapshot phase took no locks](bugs/unmirrored-session-flags.md)
 - [An unnamed query of all pairs fails behind ALTER TABLE](bugs/unnamed-query-fails-behind-alter-table.md)
@@ -771,6 +781,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Volatile calls in window keys and group keys ran once for each mention](bugs/volatile-keys.md)
 - [Volatile outputs ran for unfetched rows, and not for those that OFFSET skips](bugs/volatile-outputs-of-unfetched-rows.md)
 - [An advisory lock of a deferred trigger passed to another connection](bugs/vote-leaves-session-state.md)
+- [A commit that has a pair's vote succeeds after that pair's abandonment](bugs/voted-commit-outlasts-abandonment.md)
 - [The choice of voters left a pair without a quorum](bugs/voters-leave-no-quorum.md)
 - [Without a spare, a healthy primary waited 1.75 s, and could lose its role to a cut-off standby](bugs/wait-without-a-spare.md)
 - [A concurrent index build that only waited counted as the cause of silent primaries](bugs/waiting-index-build-counts-as-stall.md)

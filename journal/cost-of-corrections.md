@@ -115,3 +115,21 @@ These costs are known only from the code or from single tests:
 - While the first pair is silent, another pair's takeover holds commits for about 1 s more.
 - A write to a table with a `BEFORE` row trigger calls stable functions for each row. A deferrable key in a table with triggers searches its index twice for each possible conflict.
 - `ALTER SEQUENCE` waits for an announcement of each pair. A subscription reads its partitions' definitions in each transaction.
+
+## Ordered actions across pairs, and refused commits of abandoned pairs
+
+The same commands ran with 20b2a0e6 and 7369a57d. No run waited over 4 s for the host's CPUs.
+
+| | 20b2a0e6 | 7369a57d |
+|---|---|---|
+| Thousand statements/s | 204; 226; 244 | 217; 249; 231 |
+| Median COMMIT on one pair, ms | 0.93; 0.97; 0.88 | 0.92; 0.87; 0.86 |
+| on two pairs | 3.29; 3.26; 2.95 | 3.06; 2.88; 2.81 |
+| on four pairs | 4.53; 4.58; 4.05 | 4.25; 3.88; 3.68 |
+
+They show no cost. In the last run of 7369a57d, single commits took up to 184 ms; the cause is unknown. Later fixes are not in it, and these costs are known only from the code or from single runs:
+
+- A commit across pairs reads the list of abandoned pairs, and a reply that commits writes has one more directive.
+- A distributed foreign key action sends a marker for each trigger event. A million rows with a row trigger took 1.5 to 1.7 times as long as at 38efb546, on a loaded machine.
+- A write without a shard key whose routines may change a setting takes the sum of the pairs' times.
+- An unknown database name is refused 0.3 s later, and after 10 s without etcd. Members that were stopped in order can need `confirm-recovery` after a reboot.

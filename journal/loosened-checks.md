@@ -117,3 +117,5 @@ A model that had not written the change read each of these.
 | The setups of `test_slot_space.py` and `test_corruption.py` (7909e7d2) | Kept. They are as strict, and the assertion that the reader suggested was added. |
 | A restore into PostgreSQL uses one job (98be136e) | Kept. [The deadlock is PostgreSQL's](bugs/parallel-restore-into-postgres-deadlocks.md), and restores into Holdfast still use four. |
 | The tests that 280f610b, 6656285a, f899df43 and a00f69f0 changed | Kept. They got shared helpers, more seeds and more parameters. |
+| Two tests of abandoned coordinators set `holdfast.roll_back_in_doubt` (eed5e7c1) | Kept. Their assertions are unchanged, and `test_abandoned_coordinator.py` covers the default. |
+| A timeout in `test_abandoned_pair_reads.py` grew from 10 s to 30 s | Restored. |
