@@ -27,7 +27,7 @@ A setting that both phases change on several pairs, and that the `AFTER` trigger
 
 **Still open.** An `AFTER` trigger does not see what the `BEFORE` triggers of later pairs set. That needs a statement which pauses between its phases.
 The pairs still run in parallel for built-in settings, for deferred triggers, and after a `setval` on the first pair, which must reach every pair even if the next one fails.
-So they do for the clauses above. The names come from the text of the routines, so with a computed name or a nested reader each pair evaluates the clause anew. These have had no further attempt.
+So they do for the clauses above. A name that the text of a routine does not show [counts as every setting](routine-hides-setting-name.md). These have had no further attempt.
 A setting that an `AFTER` trigger defines is empty, not NULL, for the rows of later pairs. An `AFTER` trigger that assigns the present value does not override a later pair's `BEFORE` trigger.
 
 **Tests.** `tests/distributed/test_trigger_effects.py`. Each open case is an expected failure there.

@@ -97,3 +97,21 @@ def test_set_config_counts_the_settings_twice_only_in_a_transaction_block(databa
         for key in database.keys:
             query = f"SELECT max(current_setting('app.v600')) FROM seats WHERE service_id = {key}"
             assert query_value(connection, query) == "y" * 60000
+
+
+@pytest.mark.xfail(
+    raises=psycopg.OperationalError,
+    reason="only a transaction block counts the settings of its start",
+    strict=True,
+)
+def test_connection_outlasts_large_settings_in_an_implicit_transaction(create_database):
+    database = create_database(3)
+    updates = [f"UPDATE seats SET owner = 'a' WHERE service_id = {key}" for key in database.keys]
+    with database.open_connection(prepare_threshold=None) as connection:
+        connection.execute(
+            """SELECT count(set_config('app.v' || n, repeat('x', 60000), false))
+            FROM generate_series(1, 600) n"""
+        )
+        with suppress(errors.ProgramLimitExceeded):
+            connection.execute(";".join(["SELECT set_config('app.v1', 'y', false)", *2 * updates]))
+        assert query_value(connection, "SELECT 1") == 1

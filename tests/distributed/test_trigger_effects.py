@@ -375,3 +375,40 @@ def test_after_trigger_that_assigns_the_present_value_follows_later_pairs(databa
     connection.execute("SET app.flag = 'off'")
     connection.execute(KEYLESS_UPDATE)
     assert query_value(connection, "SHOW app.flag") == "off"
+
+
+CHANGE_PHASE = "PERFORM set_config('app.phase', '1', false)"
+READ_PHASE = "current_setting('app.phase')"
+HIDDEN_SETTING_NAMES = {
+    "stored_reader": (CHANGE_PHASE, "read_stored()"),
+    "nested_reader": (CHANGE_PHASE, "read_nested()"),
+    "reader_of_view": (CHANGE_PHASE, "read_view()"),
+    "computing_reader": (CHANGE_PHASE, "read_computed()"),
+    "computing_condition": (CHANGE_PHASE, "current_setting(concat('app.', 'phase'))"),
+    "stored_setter": ("PERFORM change_stored()", READ_PHASE),
+    "setter_of_view": ("PERFORM phase FROM changed_phase", READ_PHASE),
+    "computing_setter": ("PERFORM set_config('app.' || 'phase', '1', false)", READ_PHASE),
+    "dynamic_setter": ("EXECUTE format('SET app.%s = 1', 'phase')", READ_PHASE),
+}
+
+
+@pytest.mark.parametrize("case", HIDDEN_SETTING_NAMES)
+def test_value_that_is_read_once_precedes_triggers_if_its_name_is_hidden(database, case):
+    body, value = HIDDEN_SETTING_NAMES[case]
+    with database.open_connection() as connection, connection.transaction(force_rollback=True):
+        connection.execute(
+            f"""CREATE VIEW phases AS SELECT {READ_PHASE} AS phase;
+            CREATE VIEW changed_phase AS SELECT set_config('app.phase', '1', false) AS phase;
+            CREATE FUNCTION change_stored() RETURNS text RETURN set_config('app.phase', '1', false);
+            CREATE FUNCTION read_stored() RETURNS text STABLE RETURN {READ_PHASE};
+            CREATE FUNCTION read_nested() RETURNS text STABLE LANGUAGE plpgsql
+                AS $$ BEGIN RETURN read_stored(); END $$;
+            CREATE FUNCTION read_view() RETURNS text STABLE LANGUAGE plpgsql
+                AS $$ BEGIN RETURN (SELECT phase FROM phases); END $$;
+            CREATE FUNCTION read_computed() RETURNS text STABLE LANGUAGE plpgsql
+                AS $$ BEGIN RETURN current_setting('app.' || 'phase'); END $$;
+            SET app.phase = 0""",
+            prepare=False,
+        )
+        create_trigger(connection, body)
+        assert connection.execute(f"{KEYLESS_UPDATE} AND (SELECT {value}) = '0'").rowcount == 60

@@ -15,6 +15,9 @@
 namespace holdfast::sql {
 namespace {
 
+// In a list of setting names, represents one that is unknown before the execution.
+constexpr char kAnySetting[] = "*";
+
 // Returns true if the body names set_config, or has SET or RESET before a name with a period.
 bool may_change_custom_setting(const RoutineDefinition& routine) {
   if (!routine.stored_body.empty()) return routine.volatility == Volatility::kVolatile;
@@ -53,51 +56,85 @@ void add_initial_reads(const Expression& expression, StatementRoute& route) {
     if (name.kind == ExpressionKind::kConstant && !name.constant.is_null()) {
       route.initial_setting_names.push_back(
           absl::AsciiStrToLower(std::string(name.constant.get_string())));
+    } else {
+      route.initial_setting_names.emplace_back(kAnySetting);
     }
   }
 }
 
-// Returns the words of the body that have a period, in lower case.
-std::set<std::string> list_custom_names(const RoutineDefinition& routine) {
-  std::set<std::string> names;
-  for (const absl::string_view word :
-       absl::StrSplit(routine.body, absl::ByAnyChar(" \t\r\n;=,()'\"$"), absl::SkipEmpty())) {
-    if (word.find('.') != absl::string_view::npos) names.insert(absl::AsciiStrToLower(word));
-  }
-  return names;
+// Returns the identifiers and keywords of `text`, in lower case.
+std::set<std::string> list_words(const std::string& text) {
+  std::string words = absl::AsciiStrToLower(text);
+  std::ranges::replace_if(
+      words, [](unsigned char byte) { return !absl::ascii_isalnum(byte) && byte != '_'; }, ' ');
+  return absl::StrSplit(words, ' ', absl::SkipEmpty());
 }
 
-// Returns whether a routine that `plan` may run both changes settings and has the name of one that
-// the statement reads only once.
+// Returns whether `routine` may use a setting that no function call in its text names: in a stored
+// body, a utility or dynamic statement, the definition of a relation, or one of `routines`.
+bool may_hide_setting_name(const RoutineDefinition& routine, std::span<const RoutinePtr> routines) {
+  if (!routine.stored_body.empty()) return true;
+  const std::set<std::string> words = list_words(routine.body);
+  for (const char* keyword : {"execute", "fetch", "from", "insert", "merge", "move", "reset", "set",
+                              "show", "table", "truncate"}) {
+    if (words.contains(keyword)) return true;
+  }
+  return std::ranges::any_of(routines, [&](const RoutinePtr& callee) {
+    return callee->id != routine.id && std::ranges::includes(words, list_words(callee->name));
+  });
+}
+
+// Adds to `names` the first argument of each call of `function_name` that `routine` may make, in
+// lower case, or kAnySetting unless that is a string literal in its text.
+void add_setting_names(const RoutineDefinition& routine, std::string_view function_name,
+                       std::span<const RoutinePtr> routines, std::set<std::string>& names) {
+  if (may_hide_setting_name(routine, routines)) names.insert(kAnySetting);
+  std::string body = absl::AsciiStrToLower(routine.body);
+  std::erase_if(body, [](unsigned char byte) { return absl::ascii_isspace(byte); });
+  for (std::size_t offset = body.find(function_name); offset != std::string::npos;
+       offset = body.find(function_name, offset)) {
+    offset += function_name.size();
+    const std::size_t end = body.find('\'', offset + 2);
+    const bool is_literal = body.compare(offset, 2, "('") == 0 && end != std::string::npos &&
+                            (body[end + 1] == ',' || body[end + 1] == ')');
+    names.insert(is_literal ? body.substr(offset + 2, end - offset - 2) : kAnySetting);
+  }
+}
+
+// Returns whether a write to `table`, or one of its cascades, may fire `routine` as a trigger.
+bool may_fire_routine(const TableDefinition& table, const RoutineDefinition& routine) {
+  if (routine.result_type != TypeId::kTrigger) return false;
+  return !table.referencing_foreign_keys.empty() || table.is_partitioned() ||
+         std::ranges::any_of(table.triggers, [&](const TriggerDefinition& trigger) {
+           return trigger.routine_id == routine.id;
+         });
+}
+
+// Returns whether a routine that `plan` may run may change a setting that the statement reads only
+// once.
 bool may_change_initial_setting(const PreparedPlan& plan, std::span<const RoutinePtr> routines,
                                 ExecutionContext& context) {
   const StatementRoute& route = plan.get_route();
-  std::set<std::string> names(route.initial_setting_names.begin(),
-                              route.initial_setting_names.end());
-  if (names.empty() && !route.has_initial_routine_call) return false;
-  std::set<ObjectId> called_ids;
+  std::set<std::string> read_names(route.initial_setting_names.begin(),
+                                   route.initial_setting_names.end());
+  if (read_names.empty() && !route.has_initial_routine_call) return false;
+  std::set<std::string> changed_names;
   for (const auto& [key, value] : plan.get_read_set().get_entries()) {
     if (get_key_kind(key) != CatalogKeyKind::kRoutine || !value) continue;
     const auto routine = decode_catalog_entry<RoutineDefinition>(*value);
-    if (routine.volatility == Volatility::kVolatile) {
-      called_ids.insert(routine.id);
-    } else if (route.has_initial_routine_call) {
-      names.merge(list_custom_names(routine));
-    }
+    add_setting_names(routine, "set_config", routines, changed_names);
+    if (route.has_initial_routine_call && routine.volatility != Volatility::kVolatile)
+      add_setting_names(routine, "current_setting", routines, read_names);
   }
-  const auto is_read = [&](const std::string& name) { return names.contains(name); };
-  return std::ranges::any_of(routines, [&](const RoutinePtr& setter) {
+  for (const RoutinePtr& routine : routines) {
     context.access.check_interrupts();
-    const auto is_caller = [&](const RoutinePtr& caller) {
-      return caller != setter &&
-             absl::AsciiStrToLower(caller->body).find(absl::AsciiStrToLower(setter->name)) !=
-                 std::string::npos;
-    };
-    return may_change_custom_setting(*setter) &&
-           std::ranges::any_of(list_custom_names(*setter), is_read) &&
-           (setter->result_type == TypeId::kTrigger || called_ids.contains(setter->id) ||
-            std::ranges::any_of(routines, is_caller));
-  });
+    if (may_fire_routine(*route.written_table, *routine) && !changed_names.contains(kAnySetting))
+      add_setting_names(*routine, "set_config", routines, changed_names);
+  }
+  if (read_names.empty() || changed_names.empty()) return false;
+  return read_names.contains(kAnySetting) || changed_names.contains(kAnySetting) ||
+         std::ranges::any_of(read_names,
+                             [&](const std::string& name) { return changed_names.contains(name); });
 }
 
 bool may_change_setting_between_rows(const BoundStatement& statement) {

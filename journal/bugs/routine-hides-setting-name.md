@@ -1,0 +1,16 @@
+# A DELETE without a key skipped rows if a routine hid the name of a setting
+
+**Found by** an independent tester (a model), in [an unreleased fix](parallel-triggers-lose-setting-changes.md).
+
+**How it showed.** A `BEFORE` trigger changed `app.count`, and `DELETE ... WHERE (SELECT get_count()) = 0` deleted 13 of 30 rows if `get_count` had a SQL-standard body.
+
+**Cause.** The pairs ran one after another unless the texts of the reader and the setter had a name in common. A stored body, a view, a nested routine or a computed name hid it, so later pairs evaluated the subquery with the changed value.
+
+**Fix.** Only a literal argument of `current_setting` or `set_config` is a known name. A computed one counts as every setting, as does a routine with a stored body, another routine's name, a relation, `SET`, `RESET`, `SHOW` or `EXECUTE`.
+If the reads and the changes may then overlap, the pairs run in parallel. A trigger that only reads a setting no longer counts as changing it.
+
+**Cost.** In those cases a setting that the triggers change keeps one pair's value, as before that fix, even if the condition reads another.
+
+**Failed attempt.** Counting every trigger function of the database let an unused one prevent the sequential write. Now only the table's own count, unless it is partitioned or a foreign key references it.
+
+**Test.** `test_value_that_is_read_once_precedes_triggers_if_its_name_is_hidden` in `tests/distributed/test_trigger_effects.py`.
