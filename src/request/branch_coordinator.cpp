@@ -54,18 +54,6 @@ void lock_coordinator_role(TransactionManager& manager, SessionId session_id,
     throw_sql_error(sqlstate::kTransactionRollback, "the transaction's pair has left the database");
 }
 
-// An abandoned pair that cannot reach the first one still votes. May suspend.
-void check_participant_membership(TransactionManager& manager, Interrupts& interrupts,
-                                  const std::vector<PairIndex>& participants) {
-  DataAccess access(manager, SessionId{}, interrupts);
-  for (const PairIndex pair : sql::read_map_history(access).absent_pairs) {
-    if (std::ranges::count(participants, pair) == 0) continue;
-    throw_sql_error(
-        sqlstate::kTransactionRollback,
-        fmt::format("the transaction has used pair {}, which was abandoned", to_integer(pair) + 1));
-  }
-}
-
 bool changes_catalog(const AddressedOperation& entry) {
   const auto* statement = std::get_if<sql::RepeatedStatement>(&entry.operation);
   return statement != nullptr ? statement->kind == sql::RepeatedStatement::Kind::kDdl
@@ -109,6 +97,17 @@ CallMode choose_finish_mode(const RoutingState& routing, Decision decision) {
 }
 
 }  // namespace
+
+void check_participant_membership(TransactionManager& manager, Interrupts& interrupts,
+                                  const std::vector<PairIndex>& participants) {
+  DataAccess access(manager, SessionId{}, interrupts);
+  for (const PairIndex pair : sql::read_map_history(access).absent_pairs) {
+    if (std::ranges::count(participants, pair) == 0) continue;
+    throw_sql_error(
+        sqlstate::kTransactionRollback,
+        fmt::format("the transaction has used pair {}, which was abandoned", to_integer(pair) + 1));
+  }
+}
 
 bool needs_prepare(const Session& session) {
   if (session.handle->get_summary().has_writes) return true;

@@ -13,6 +13,11 @@ namespace holdfast {
 // Returns RemoteBranch::needs_prepare of the session's own branch.
 bool needs_prepare(const Session& session);
 
+// Throws 40000 if one of `participants` was abandoned. Such a pair may have voted earlier, and
+// still votes if it cannot reach the first one. Runs on the write thread, and may suspend.
+void check_participant_membership(TransactionManager& manager, Interrupts& interrupts,
+                                  const std::vector<PairIndex>& participants);
+
 // The active session's dealings with the other pairs of a distributed database. Its functions
 // append directives to the step's output, and none suspends unless stated.
 class BranchCoordinator {

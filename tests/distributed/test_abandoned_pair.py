@@ -238,9 +238,6 @@ def test_restarted_pair_does_not_report_its_last_commit(create_database):
         assert isinstance(commit.exception(timeout=60), errors.OperationalError)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="participants are checked only before the votes"
-)
 def test_commit_with_an_earlier_vote_fails_after_the_abandonment(create_database):
     database = create_database(2, spares=0)
     first_key, second_key = database.keys
@@ -258,3 +255,19 @@ def test_commit_with_an_earlier_vote_fails_after_the_abandonment(create_database
     start_call(administrator.execute, ABANDONMENT).result(timeout=60)
     blocker.execute("ROLLBACK")
     assert isinstance(commit.exception(timeout=60), errors.TransactionRollback)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the abandonment gate exempts DDL")
+def test_transaction_with_ddl_does_not_commit_during_the_abandonment(create_database):
+    database = create_database(2, spares=0)
+    administrator, migration = database.open_connection(), database.open_connection()
+    sell_seat(administrator, database.keys[0], "Bob")  # Its session moves to the first pair.
+    administrator.execute("SET holdfast.compare_catalogs = off")
+    migration.execute("BEGIN")
+    migration.execute(INSERT, [database.keys[1]])
+    migration.execute("CREATE TABLE refunds (id int)")
+    abandonment = start_call(administrator.execute, ABANDONMENT)
+    time.sleep(3)  # The pair stops committing within the 5 s of the abandonment.
+    error = start_call(migration.execute, "COMMIT").exception(timeout=60)
+    abandonment.result(timeout=60)
+    assert isinstance(error, errors.TransactionRollback)
