@@ -126,6 +126,35 @@ def test_any_does_not_ignore_the_operator_of_the_written_schema(server_uris, ope
             connection.execute(query.replace("pg_catalog", "mail"))
 
 
+PUBLIC_DOMAIN_OPERATOR = """CREATE EXTENSION citext; CREATE DOMAIN code AS text;
+    CREATE FUNCTION is_equal(code, code) RETURNS bool RETURN lower($1) = lower($2);
+    CREATE OPERATOR public.= (LEFTARG = code, RIGHTARG = code, FUNCTION = is_equal)"""
+
+
+def test_qualified_citext_operator_precedes_an_operator_on_a_domain(server_uris):
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute(PUBLIC_DOMAIN_OPERATOR)
+        for expression in (
+            "'a'::citext OPERATOR(public.=) ANY (ARRAY['A'::citext])",
+            "'a'::citext OPERATOR(public.=) ANY (SELECT 'A'::citext)",
+            "'a'::citext OPERATOR(public.=) ALL ('{A}')",
+            "'a' OPERATOR(public.=) ANY (ARRAY['A'::citext])",
+            "('a'::citext, 'b'::citext) OPERATOR(public.=) ('A'::citext, 'B')",
+        ):
+            assert connection.execute(f"SELECT {expression}").fetchone()[0], expression
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute("SELECT 'a'::citext OPERATOR(public.=) ANY (ARRAY['A'::text])")
+
+
+def test_row_comparison_does_not_ignore_the_operator_of_the_written_schema(server_uris):
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute(PUBLIC_DOMAIN_OPERATOR)
+        query = "SELECT ('a'::code, 'a'::code) OPERATOR(pg_catalog.=) ('A'::text, 'A'::text)"
+        assert not connection.execute(query).fetchone()[0]
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(query.replace("pg_catalog", "public"))
+
+
 def test_values_has_the_column_limit_of_a_query(servers):
     for column_count in (1664, 1665):
         servers.compare_statement(f"VALUES ({', '.join(['1'] * column_count)})")

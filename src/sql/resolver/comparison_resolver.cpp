@@ -6,6 +6,7 @@
 #include <array>
 #include <utility>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/routines.h"
 #include "sql/parser/operator_names.h"
 #include "sql/resolved/tree_walk.h"
@@ -220,10 +221,26 @@ ResolvedList compare_with_each_value(ResolverState& state, std::string_view name
       fmt::format("the user-defined operator {} is not supported in this construct", name));
 }
 
+// Returns whether the citext extension is in `name.schema` and has an exact match for the types.
+bool is_citext_comparison(const ResolverState& state, const ast::RelationName& name,
+                          TypeId left_type, TypeId right_type) {
+  constexpr auto kOperators = std::to_array<std::string_view>(
+      {"=", "<>", "<", "<=", ">", ">=", "~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*"});
+  // An untyped operand gets the type of the other one.
+  if (left_type == TypeId::kUnknown) left_type = right_type;
+  if (right_type == TypeId::kUnknown) right_type = left_type;
+  if (left_type != TypeId::kCitext || right_type != TypeId::kCitext ||
+      std::ranges::count(kOperators, name.name) == 0)
+    return false;
+  const auto extension = state.context.catalog.find_extension(get_owning_extension(left_type));
+  return extension && extension->schema.name == name.schema;
+}
+
 // Throws 0A000 if the schema of OPERATOR() has a user-defined operator that accepts the types.
 void reject_qualified_operator(const ResolverState& state, const ast::RelationName& name,
                                TypeId left_type, TypeId right_type, ast::Location location) {
   if (!name.schema.empty() && name.schema != kCatalogSchema &&
+      !is_citext_comparison(state, name, left_type, right_type) &&
       find_declared_operator(state, name, std::array{left_type, right_type}))
     throw_unsupported_operator(name.name, location);
 }
@@ -321,6 +338,11 @@ ResolvedPtr resolve_operator(NameScope& scope, const ast::OperatorCall& node,
   if (is_row(node.left) && is_row(node.right)) {
     const ResolvedList left = resolve_fields(scope, *node.left, /*expands_row=*/true);
     const ResolvedList right = resolve_fields(scope, *node.right, /*expands_row=*/true);
+    check_field_counts(left, right, location);
+    for (std::size_t index = 0; index < left.size(); ++index) {
+      reject_qualified_operator(state, {node.schema, node.name}, left[index]->type.id,
+                                right[index]->type.id, location);
+    }
     return compare_rows(state, node.name, left, right, location);
   }
   if (is_row(node.left) && std::holds_alternative<ast::Subquery>(node.right->node)) {
