@@ -8,4 +8,6 @@
 
 **Fix.** The check accepts a comparison or pattern operator on two citext operands if the extension is in the written schema. A row comparison applies the check to each pair of fields.
 
-**Tests.** `test_qualified_citext_operator_precedes_an_operator_on_a_domain` and `test_row_comparison_does_not_ignore_the_operator_of_the_written_schema`.
+**The same cause elsewhere.** The scalar `citext OPERATOR(public.=) citext` silently called the domain's operator. It now does so only if the operands have exactly its domains.
+
+**Tests.** `test_qualified_citext_comparison_calls_only_an_exactly_matching_domain_operator`, `test_qualified_citext_operator_precedes_an_operator_on_a_domain` and `test_row_comparison_does_not_ignore_the_operator_of_the_written_schema`.

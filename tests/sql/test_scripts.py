@@ -146,6 +146,24 @@ def test_qualified_citext_operator_precedes_an_operator_on_a_domain(server_uris)
             connection.execute("SELECT 'a'::citext OPERATOR(public.=) ANY (ARRAY['A'::text])")
 
 
+def test_qualified_citext_comparison_calls_only_an_exactly_matching_domain_operator(server_uris):
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute(
+            """CREATE EXTENSION citext; CREATE DOMAIN code AS text; CREATE DOMAIN label AS citext;
+            CREATE FUNCTION is_equal(code, code) RETURNS bool RETURN false;
+            CREATE FUNCTION is_equal(label, label) RETURNS bool RETURN false;
+            CREATE OPERATOR public.= (LEFTARG = code, RIGHTARG = code, FUNCTION = is_equal);
+            CREATE OPERATOR public.= (LEFTARG = label, RIGHTARG = label, FUNCTION = is_equal)"""
+        )
+        row = connection.execute(
+            """SELECT 'a'::citext OPERATOR(public.=) 'A'::citext,
+                'a'::citext OPERATOR(public.=) 'A', 'a'::label OPERATOR(public.=) 'A'::citext,
+                'a'::label OPERATOR(public.=) 'A'::label, 'a'::label OPERATOR(public.=) 'A'"""
+        ).fetchone()
+        connection.rollback()
+        assert row == (True, True, True, False, False)
+
+
 def test_row_comparison_does_not_ignore_the_operator_of_the_written_schema(server_uris):
     with psycopg.connect(server_uris[1]) as connection:
         connection.execute(PUBLIC_DOMAIN_OPERATOR)

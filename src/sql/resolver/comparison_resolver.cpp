@@ -350,8 +350,13 @@ ResolvedPtr resolve_operator(NameScope& scope, const ast::OperatorCall& node,
   }
   ResolvedPtr left = resolve_expression(scope, *node.left);
   ResolvedPtr right = resolve_expression(scope, *node.right);
-  if (ResolvedPtr call = try_call_declared_operator(state, node, {left, right}, location))
+  const ast::RelationName name{node.schema, node.name};
+  if (!name.schema.empty() && is_citext_comparison(state, name, left->type.id, right->type.id) &&
+      !find_domain_operator(state, name, {left, right})) {
+    state.context.catalog.check_schema_usage(name.schema);
+  } else if (ResolvedPtr call = try_call_declared_operator(state, node, {left, right}, location)) {
     return call;
+  }
   // Unlike make_operator_call(), this ignores an operator on a domain outside `node.schema`.
   const ResolvedCall call =
       select_operator(state, node.name, left->type.id, right->type.id, location);
