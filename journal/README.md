@@ -143,7 +143,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Testing network faults on real processes](network-faults.md)
 - [An independent check of the promises](independent-check.md)
 - [A review of the checks that were changed after failing runs](loosened-checks.md)
-- [Open bugs without a test, and what has not been checked](open-bugs.md)
+- [Open bugs, what was tried, and what has not been checked](open-bugs.md)
 - [Checking isolation against outside tests](isolation-checks.md)
 - [PostgreSQL as the oracle, and the plans that it showed to be slow](sql-oracle.md)
 - [Finding wrong answers with PostgreSQL's regression suite](regression-suite.md)
@@ -243,6 +243,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A write tested a value that already had its column's domain](bugs/copied-domain-value-tested.md)
 - [A large COPY checked its foreign keys after its AFTER triggers](bugs/copy-checks-after-triggers.md)
 - [A restore dropped a U+FEFF at the start of a table's first value](bugs/copy-drops-leading-byte-order-mark.md)
+- [COPY FROM fails after it has waited for the removal of its pair (open)](bugs/copy-fails-after-drain-of-its-pair.md)
 - [COPY refused a view with an INSTEAD OF trigger](bugs/copy-into-view-refused.md)
 - [A table that PostgreSQL rewrote before its initial copy arrived empty](bugs/copy-misses-rewritten-table.md)
 - [Each piece of a large COPY acted as a statement](bugs/copy-pieces-as-statements.md)
@@ -396,6 +397,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Idle listeners stalled all requests, and took the memory of small transactions](bugs/idle-listeners-stall-and-fill-memory.md)
 - [Idle stacks kept the primary out of memory](bugs/idle-stacks-keep-pages.md)
 - [An idle transaction keeps an abandoned pair answering queries](bugs/idle-transaction-prolongs-stale-reads.md)
+- [Large settings end the connection in an implicit transaction (open)](bugs/implicit-transaction-outgrows-portable-state.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
 - [A REVOKE was incomplete or named the wrong role, and any role could block it](bugs/incomplete-revocations.md)
 - [CREATE INDEX CONCURRENTLY did not end beside fast writers](bugs/index-build-beside-fast-writers.md)
@@ -626,6 +628,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Routines that kept handling errors stalled other sessions](bugs/round-trips-evade-time-slices.md)
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A distributed connection stopped surviving crashes after one shortage of shared memory](bugs/routed-connection-loses-its-journal.md)
+- [A DELETE without a key skipped rows if a routine hid the name of a setting](bugs/routine-hides-setting-name.md)
 - [The cached plans of routines kept the primary out of memory](bugs/routine-plans-count-nowhere.md)
 - [A routine read the position from before its restart of a sequence](bugs/routine-reads-sequence-before-restart.md)
 - [A routine's LOCK TABLE or DDL replaced a REPEATABLE READ snapshot](bugs/routine-replaces-transaction-snapshot.md)

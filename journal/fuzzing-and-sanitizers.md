@@ -81,3 +81,16 @@ A TSan build of 08d34a78 reported no data race in these runs. They are a part of
 | `common_test`, `io_test` | Passed |
 | `storage_test` | Stopped after 400 s, before its end |
 | `tls_test` | Both tests of `TlsCrashTest` failed, because TSan ends a process that starts a thread after a multi-threaded fork. |
+
+### The whole suite under load
+
+A TSan build of 20b2a0e6 ran ctest and all of pytest except the long fault cases and `tests/simulation`, in parts, at a load average of 40 to 125.
+
+- It made two kinds of report, both about synchronization inside an uninstrumented library: OpenSSL's flag for a certificate's decoded extensions, and the reference count of a logger in libspdlog. That is by reading, and `tests/tsan_suppressions.txt` names them.
+  The parts that ran with that file reported nothing. `die_after_fork=0` lets both `TlsCrashTest` cases pass.
+- About 2,800 pytest cases passed, and 21 failed. Most exceeded a time bound or met an unplanned takeover. In the one that was traced, the primary was silent for 267 ms just after the event that TSan reports. The others were not traced or repeated.
+- Three failures may show real weaknesses. A gateway that needs over 1 s to encode 60 MiB of session state misses its heartbeats, and reconnected without end. A stream that was slower than its writers lost its slot.
+  pg-boss got its jobs in the order 1, 3, 2 beside a takeover.
+
+ASan with UBSan ran nearly the whole suite at 4cfd9642 and de370792, and found [two](bugs/two-classes-with-one-name.md) [bugs](bugs/offset-of-null-batch.md). Eight tests failed without a report; six of them were repeated, and passed.
+In `test_waiters_beyond_the_address_space_limit_fail`, ASan itself runs out of address space. ASANLINE

@@ -1,6 +1,40 @@
-# Open bugs without a test, and what has not been checked
+# Open bugs, what was tried, and what has not been checked
 
 The README's [known issues](../README.md#known-issues) describe each open bug. `git grep xfail tests` finds their tests.
+
+## Lost data and wrong answers
+
+| bug | what was tried |
+|---|---|
+| Both members return to snapshots unnoticed; an exact clone of a silent member | [Generations on third disks](old-disks.md) narrowed it. The remaining disks equal those of an ordinary power failure, so no rule can tell them apart. |
+| Snapshots of nodes that were stopped in turn | [Counting every node as rebooted](bugs/stopped-member-snapshots.md) stopped an ordinary move to other machines. |
+| A running abandoned pair acknowledges commits to a gateway without etcd | [Fences](bugs/abandoned-pair-commits.md) closed the other cases. This one needs a lease, which would stop every pair with the first. |
+| A slot whose WAL only failed disks had | [Nodes fetch it](bugs/slot-wal-is-never-fetched.md) once they have space. Until then it does not fit. |
+| An array of a domain is no type | [Passing it to `anyelement`](bugs/domain-lost-in-routines.md) made views and generated columns disagree with queries. A column's checks need a new stored field. `UNION` had no attempt. |
+| Casts from a domain in grouping sets, of which the 42803 is a regression since 0.3.0 | [Two small changes](bugs/stored-domain-cast-changes-grouping.md) would give wrong rows, by reading. None was built. |
+| Zone abbreviations in unique indexes | [The attempt](bugs/unique-index-ignores-zone-of-session.md) admitted identical rows, and is undone. |
+| `tsquery` equality, `tsvector` partitions and stems | [The attempts](bugs/search-types-sort-by-bytes.md) broke stored values. |
+| Invalid escapes in `json` | [Strict operators](bugs/json-operators-skip-invalid-escapes.md) made released rows unwritable. A variant that is lenient in indexes was not built. |
+| The collation of a constant `CASE`; casts in released views | [Searched `CASE`](bugs/created-table-ignores-folded-case.md) and [new views](bugs/stored-query-loses-domain-cast.md) are fixed. The rest had no attempt. |
+| Which violation a statement reports | [Classified](bugs/action-checks-precede-triggers.md), and not changed. No stored row was invalid in 12,000 transactions. The same holds for [another pair's late check](bugs/trigger-precedes-actions-of-other-pairs.md). |
+| A leading U+FEFF in CSV; `pg_xact_status` with a wrong clock | [The bytes](bugs/copy-drops-leading-byte-order-mark.md) and [the inputs](bugs/transaction-ids-repeat-with-wrong-clock.md) equal those of the valid case. |
+| Timing reveals rows that a view hides | No attempt |
+| Surplus locks of `SKIP LOCKED` across pairs | [Three attempts](bugs/skip-locked-locks-each-pair.md) each gave another wrong answer. |
+| Settings in the triggers of a write without a shard key | [Running the pairs in turn](bugs/parallel-triggers-lose-setting-changes.md) fixed the plain case, after three rounds of regressions. [A hidden name](bugs/routine-hides-setting-name.md) falls back to the old behaviour. |
+| A routine in a fragment reads an outdated setting | [`current_setting` is fixed](bugs/fragments-read-settings-indirectly.md). Implicit reads had no attempt. |
+| `last_value` after an isolated pair's promotion | [Waiting for another pair](bugs/lost-commits-repeat-sequence-values.md) blocked `nextval` while that was down. |
+| Pairs that 0.3.0 promoted or restored differ | [Comparing them](bugs/released-pair-is-never-compared.md) refused statements in a correct database, and skipped sequence values. |
+
+## Outages and needless errors
+
+| bug | what was tried |
+|---|---|
+| A recovery waits for a confirmation | [Waiting less](bugs/removed-witness-needs-confirmation.md) lost a commit. |
+| A concurrent index build beside faster writers, and across pairs | [A throttle](bugs/index-build-beside-fast-writers.md) and [stages](bugs/concurrent-index-ddl-fails-writers.md) fixed most cases. |
+| Large settings end a connection | [Counting them everywhere](bugs/implicit-transaction-outgrows-portable-state.md) refused valid statements. |
+| 53100 on an exhausted disk | [Admitting every PREPARE](bugs/prepared-locks-fill-exhausted-disk.md) ended both members. |
+| [A gateway's TLS connections](bugs/gateway-death-ends-sessions.md), [an only member's damaged page](bugs/damaged-page-on-only-member.md), [the space for undo](bugs/purge-waits-before-a-drop.md), [another `tzdata`](bugs/index-rebuild-drops-range-locks.md), [a repeated kill](bugs/subscription-repeats-crash.md), [a leftover slot](bugs/refused-subscription-ddl-changes-slot.md) | Their files have designs, and why none was built. |
+| [Two lost pairs](bugs/lost-pair-cannot-be-abandoned.md), [requests to an abandoned pair](bugs/requests-wait-for-an-abandoned-pair.md), [`COPY` beside a drain](bugs/copy-fails-after-drain-of-its-pair.md), [a deferred trigger's turn](bugs/deferred-trigger-follows-deferred-check.md), and the README's other outages and needless errors | No attempt in code |
 
 ## Bugs without a test
 
@@ -15,7 +49,11 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 | A routine with over 131,072 locks; a gateway's uncounted memory; large bound parameters; 40001 beside the build of an index on nested routines | Reading | Not attempted |
 | A join of pairs with equally changed built-in objects | Reading | Not attempted |
 | An unnamed query that starts with an `ALTER TABLE` gets 0A000 | 53 errors in one load run, against 379 before [the fix](bugs/unnamed-query-fails-behind-alter-table.md) | It is a race between Parse and Execute. |
-| `SKIP LOCKED` under an outer limit with a volatile condition or a self-join | Reading | Not attempted |
+| `SKIP LOCKED` under an outer limit with a self-join | Reading | Not attempted |
+| A transaction that waits on another pair for a branch in doubt [blocks an abandonment](bugs/branch-in-doubt-blocks-abandonment.md) | Reading | Not attempted |
+| A query in a transaction block gets 0A000 while its view's key changes | 75 replacements a second | It is a race. |
+| `OPERATOR(missing.=) ANY` [uses the built-in operator](bugs/qualified-any-uses-builtin-operator.md); DDL in a trigger succeeds in some cases where PostgreSQL gives 55006; `'PST DST 2020-07-02'` is accepted | Independent testers (models) | Not attempted |
+| The scan for [setting names](bugs/routine-hides-setting-name.md) misses a wrongly `IMMUTABLE` routine, and one behind a cast, an operator or a domain | Reading | Not attempted |
 | A subscription scans a table without a key for each change | 6 ms a row in 60,000 rows, and 0.2 ms with the search condition repeated outside the `ctid` test | It would be a speed target. |
 | Creating many partitions, and appending to an array in a record's field, take quadratic time | Reading | It would be a speed target. |
 
@@ -30,24 +68,18 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 - One restore to a time during `add-pair` reported that the new pair differs.
 - After an upgrade, a polymorphic partition key over a domain keeps its old meaning, so its dump may not load.
 - By reading, sequence values of 0.3.0 have no bounds after an abandonment.
+- With several nodes' WAL damaged at different positions, a data copy seemed to discard a slot's last intact copy. A standby with a much smaller disk than its primary reached 0 free bytes through prepared locks, and survived.
+- Under wide bulk writes, a slot of 256 MB came within 16 MB of its loss. An autocommit `count(*)` got 40P01 after a pair's removal. After an upgrade, an unchanged view with `lag` on a domain gave 42P16.
 
 ## What has been checked, and what has not
 
-These ran on plain builds of f0da711a:
-
-- `scripts/demo`, and `check_promises.py` on one pair for 90 s, passed. No history was recorded at the peak.
-- `bench/peak --fault kill pause` lost and refused nothing in 40 s, with stalls of 34 and 88 ms. [64 pairs on separate machines](where-the-time-goes.md) ran only at 9d83aa21.
-- Of 3,000 new simulator seeds in 15 scenarios, one failed, as the table above says.
-
-These checks are incomplete:
-
-- ASan with UBSan ran ctest and the first part of pytest at 4cfd9642, and the rest at de370792, except `tests/independent`, `tests/install` and most of `test_repeated_takeovers.py`. UBSan found [two](bugs/two-classes-with-one-name.md) [bugs](bugs/offset-of-null-batch.md).
-  Six other tests failed at a load average of about 80 without a report, and passed when repeated. `test_transaction_stays_open_through_consecutive_takeovers` and `test_writes_continue_beside_endless_calls_to_the_write_thread` failed and were not repeated.
-  In `test_waiters_beyond_the_address_space_limit_fail`, ASan itself runs out of address space. TSan has not run since 38efb546, nor have most mutations.
-- Independent testers (models) tried the fixes in groups, and about 50 of their finds were regressions of those fixes. The last tester still found two.
-  These have had no tester: f2e07d43, 38bd43df, 4c0a3681, 5493ae68, 6f86dd32, 16c8ad78 and its correction, f0da711a, de370792 and 7b11449b. The tests of dffa3142, f8066498, 4c4374b5 and several of 736f3ae8 were not run without their fixes.
-- The latest recorded histories on several pairs, with about 790 faults, are of 9ffa87a3. No tester has tried disk clones or snapshots since 24f5cdbd and 6eb421e8.
-- These open bugs have had no attempt in code: an only member's damaged page, the space for a rollback's undo, a quorum without dedicated arbiters, another `tzdata`, stale reads of an abandoned pair, a slot after a stop of every node,
-  40001 beside the build of an index on a function, and most of those in `test_known_differences.py`, `test_key_evaluation.py` and `test_statement_context.py`.
+- At 7369a57d, an independent tester's (a model's) checker found no violation in five recorded histories with 620,000 statements, 52,000 commits and 220 faults, one of them on three pairs, with a slot, an archive and DDL beside the load.
+  It covers 24 of 125 promises whole and 59 in part, and is not in this repository. It leaves out TLS, subscriptions, sites, forced promotion, upgrades and most limits, which other testers tried without a record.
+- PEAKLINE
+- SEEDLINE
+- [64 pairs on separate machines](where-the-time-goes.md) ran only at 9d83aa21. No tester has tried S3, or the replacement of nodes from a pool, since 9ffa87a3. Most mutations have not run since 38efb546.
+- [Both sanitizers](fuzzing-and-sanitizers.md#the-whole-suite-under-load) found no defect in their latest runs, but neither ran whole on the latest commit, and tests fail under both.
+- Independent testers (models) tried the fixes in groups, and about 70 of their finds were regressions of those fixes. The latest testers still found some, so more are likely.
+  These have had no tester: de370792, and UNTESTED. beb262d9, 8ec30234, aee48911 and 58177695 were only read. The tests of dffa3142, f8066498, 4c4374b5, 58177695 and several of 736f3ae8 were not run without their fixes.
 - At a load average of 130 to 155, nine fault tests exceeded the 3 s or 5 s bound, eight of them within the same 20 s. Whether anything but the overload contributed was not examined.
-- Of the limits that the manual states in place of a promise, only those added since 38efb546 [have been reviewed](loosened-checks.md).
+- Of the limits that the manual states in place of a promise, only those added between 38efb546 and 9ffa87a3 [have been reviewed](loosened-checks.md).
