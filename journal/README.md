@@ -617,6 +617,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A restore of etcd revived a deleted pair](bugs/restored-etcd-revives-deleted-pair.md)
 - [A restored subscription without a position accepted an advanced slot](bugs/restored-subscription-skips-gap.md)
 - [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
+- [Retries were refused while an abandoned pair stored its new map](bugs/retries-outrun-abandoned-pairs-map.md)
 - [A pair that had lost a shard's move and its return served outdated rows](bugs/returned-shard-has-outdated-rows.md)
 - [A site that was lost during its promotion deposed the site that had been promoted since](bugs/returning-site-deposes-later-promotion.md)
 - [A function in ALTER TABLE read the table as empty](bugs/rewrite-hides-rows-from-its-function.md)

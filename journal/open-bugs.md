@@ -9,6 +9,7 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 | Both members return to snapshots unnoticed; an exact clone of a silent member | [Generations on third disks](old-disks.md) narrowed it. The remaining disks equal those of an ordinary power failure, so no rule can tell them apart. |
 | Snapshots of nodes that were stopped in turn | [Counting every node as rebooted](bugs/stopped-member-snapshots.md) stopped an ordinary move to other machines. |
 | A running abandoned pair acknowledges commits to a gateway without etcd | [Fences](bugs/abandoned-pair-commits.md) closed the other cases. This one needs a lease, which would stop every pair with the first. |
+| A commit with DDL during an abandonment | [A second check](bugs/voted-commit-outlasts-abandonment.md) refuses commits after it. Those during it had no attempt. |
 | A slot whose WAL only failed disks had | [Nodes fetch it](bugs/slot-wal-is-never-fetched.md) once they have space. Until then it does not fit. |
 | An array of a domain is no type | [Passing it to `anyelement`](bugs/domain-lost-in-routines.md) made views and generated columns disagree with queries. A column's checks need a new stored field. `UNION` had no attempt. |
 | Casts from a domain in grouping sets, of which the 42803 is a regression since 0.3.0 | [Two small changes](bugs/stored-domain-cast-changes-grouping.md) would give wrong rows, by reading. None was built. |
@@ -51,6 +52,8 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 | An unnamed query that starts with an `ALTER TABLE` gets 0A000 | 53 errors in one load run, against 379 before [the fix](bugs/unnamed-query-fails-behind-alter-table.md) | It is a race between Parse and Execute. |
 | `SKIP LOCKED` under an outer limit with a self-join | Reading | Not attempted |
 | A transaction that waits on another pair for a branch in doubt [blocks an abandonment](bugs/branch-in-doubt-blocks-abandonment.md) | Reading | Not attempted |
+| A commit that waits between the last check of its participants and its record ends after an abandonment | Reading | Not attempted |
+| `confirm-recovery` speaks of other pairs, and asks for `promote`, in a database with one active pair | An independent tester (a model) | Not attempted. `promote` works. |
 | A query in a transaction block gets 0A000 while its view's key changes | 75 replacements a second | It is a race. |
 | `OPERATOR(missing.=) ANY` [uses the built-in operator](bugs/qualified-any-uses-builtin-operator.md); DDL in a trigger succeeds in some cases where PostgreSQL gives 55006; `'PST DST 2020-07-02'` is accepted | Independent testers (models) | Not attempted |
 | The scan for [setting names](bugs/routine-hides-setting-name.md) misses a wrongly `IMMUTABLE` routine, and one behind a cast, an operator or a domain | Reading | Not attempted |

@@ -112,9 +112,10 @@ bool AbandonmentMonitor::resolve_abandonment(Duration timeout) {
     }
     gate_.open_end_time = TimePoint::min();
     if (!answer || !answer->map) continue;
-    gate_.is_abandoned = true;
     peers_.send_work({{membership_.member.own_pair, AbandonmentAdoption{*answer->map}}},
                      2 * kVoteTimeout);
+    // Commits wait at the closed gate until here, so that their retries find the new map.
+    gate_.is_abandoned = true;
   }
 }
 
