@@ -9,6 +9,7 @@
 #include "request/session_changes.h"
 #include "request/string_staging.h"
 #include "session/session_activity.h"
+#include "sql/distribution/map_changes.h"
 #include "sql/distribution/returned_setvals.h"
 
 namespace holdfast {
@@ -27,6 +28,24 @@ constexpr int kMaxDelayDoublingCount = 7;
 
 VersionStore& get_versions(const Session& session) {
   return session.handle->get_link().get_manager().versions;
+}
+
+// Returns whether this pair has stored its removal, and that was no abandonment. Suspends.
+bool is_own_pair_drained(Session& session) {
+  bool is_drained = false;
+  session.handle->call_write_thread([&](Interrupts& interrupts) {
+    DataAccess access(session.handle->get_link().get_manager(), SessionId{}, interrupts);
+    const sql::DatabaseMember& member = *session.identity->database;
+    try {
+      const auto map = sql::ShardMapReader(member).read_map(access, ReadMode::kLatest);
+      is_drained =
+          !map->pairs.empty() && map->has_state(member.own_pair, PairState::kRemoved) &&
+          std::ranges::count(sql::read_map_history(access).absent_pairs, member.own_pair) == 0;
+    } catch (const SqlException&) {
+      is_drained = false;  // A cancel. No step is running that could report it.
+    }
+  });
+  return is_drained;
 }
 
 // Returns the answers of the earlier pairs of a sequential write, and then `answers`.
@@ -511,6 +530,10 @@ void RequestRunner::finish_routed_reply(ReplyStatus status) {
     session_.handle->call_write_thread(
         [&](Interrupts&) { commits_.branch_services.sync_counters(); });
   }
+  // A drain waits for a commit and moves its rows, but does not wait for the request's later steps.
+  if (has_reported_writes_ && !session_.routing->is_called &&
+      (is_reply_implied_by_commit_ || !is_own_pair_drained(session_)))
+    append_directive(session_.reply.get_output(), CommittedWrites{});
   if (!std::exchange(session_.has_unsent_notification, false) && status == ReplyStatus::kComplete &&
       !session_.routing->branches.empty() && session_.transaction->block_state == BlockState::kIdle)
     BranchCoordinator(environment_, session_).release_unused_branches();

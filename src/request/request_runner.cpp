@@ -118,6 +118,8 @@ void RequestRunner::start_request(Request request) {
 
 void RequestRunner::inherit_request() {
   session_.attempt.resume_attempt([this] { return commits_.is_prepared(session_.id); });
+  // The flag is not mirrored, and a finished step of this reply may have committed writes.
+  has_reported_writes_ = session_.identity->is_routed && !session_.routing->is_called;
   session_.reply.discard_output();
   session_.discard_unfinished_chunks();
   session_.staged_strings.expire_strings();

@@ -137,7 +137,8 @@ def resume_abandoned_pair_without_the_first(database):
     sell_seat(administrator, database.keys[0], "Bob")
     administrator.execute("SET holdfast.compare_catalogs = off")
     with ExitStack() as first_pause:
-        with pause_processes([node.pid for node in cluster.fetch_pair(pair_count - 1).nodes]):
+        last_nodes = cluster.fetch_pair(pair_count - 1).nodes
+        with pause_processes([node.pid for node in last_nodes if node.pid]):
             administrator.execute(f"SELECT holdfast_abandon_pair({pair_count})")
             wait_until(
                 lambda: f"pair{pair_count}"
@@ -170,6 +171,39 @@ def test_gateway_with_etcd_acknowledges_no_commit_of_an_abandoned_pair(create_da
     with resume_abandoned_pair_without_the_first(database):
         error = start_call(connection.execute, commit).exception(timeout=60)
     assert "pair 2 has left the database" in str(error)
+
+
+def start_commit_and_sleep(database, connection):
+    """Returns once the second pair has committed. The request ends with a cancel."""
+    key = database.keys[1]
+    sell_seat(connection, key, "Bob")  # Its session moves to the second pair.
+    script = f"BEGIN; {INSERT % key}; COMMIT; SELECT pg_sleep(100)"
+    request = start_call(connection.execute, script)
+    wait_until(lambda: database.query_pair(1, "SELECT count(*) FROM seats WHERE owner = 'Ada'"))
+    return request
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+@pytest.mark.parametrize("removal", ["drain", "abandonment"])
+def test_removal_after_the_commit_of_a_running_request(create_database, removal, has_takeover):
+    database = create_database(2, spares=int(has_takeover))
+    cluster = database.cluster
+    connection = database.open_connection()
+    request = start_commit_and_sleep(database, connection)
+    if has_takeover:
+        cluster.find_node("primary", 1).send_signal(signal.SIGKILL)
+        sell_seat(database.open_connection(), database.keys[1], "Bob", seat=2)  # Needs a standby.
+    if removal == "drain":
+        options = ["--pair=pair2", f"--password-file={cluster.directory / 'secrets/password'}"]
+        run_holdfast("database", "drain-pair", "rail", *options, "--data-dir", cluster.directory)
+        time.sleep(3)  # The gateway reads the directory.
+        connection.cancel()
+        assert isinstance(request.exception(timeout=60), errors.QueryCanceled)
+        assert query_value(connection, "SELECT count(*) FROM seats WHERE owner = 'Ada'") == 1
+    else:
+        with resume_abandoned_pair_without_the_first(database):
+            connection.cancel()
+            assert "pair 2 has left the database" in str(request.exception(timeout=60))
 
 
 def test_coordinator_refuses_an_abandoned_participant(create_database):
