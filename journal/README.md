@@ -309,6 +309,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ALTER DOMAIN validated its tables in an order that depended on their ids' bytes](bugs/domain-validation-order.md)
 - [Domains and inherited NOT NULL were skipped, or checked on the wrong columns](bugs/domains-checked-on-stored-rows.md)
 - [`drain-pair` advised deleting an unrelated pair that was down](bugs/drain-advises-deleting-unrelated-pair.md)
+- [A drain fails a request with an earlier commit](bugs/drain-fails-a-request-with-an-earlier-commit.md)
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
 - [A promoted pair served half of a transaction whose other pair had been drained](bugs/drained-pair-hides-split-transaction.md)
 - [`--target-name` failed on the archive of a drained pair](bugs/drained-pair-lacks-restore-point.md)
@@ -556,6 +557,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
+- [`OPERATOR(schema.=)` refused citext in `ANY`, and was ignored in a row comparison](bugs/qualified-any-refuses-citext.md)
 - [`OPERATOR(schema.=) ANY` used the built-in operator for elements without the domain](bugs/qualified-any-uses-builtin-operator.md)
 - [A query behind the removal of the last other pair got 08P01](bugs/query-behind-last-removal-fails.md)
 - [A query of a materialized view failed instead of waiting for its first REFRESH](bugs/query-fails-beside-first-refresh.md)

@@ -54,6 +54,7 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 | A transaction that waits on another pair for a branch in doubt [blocks an abandonment](bugs/branch-in-doubt-blocks-abandonment.md) | Reading | Not attempted |
 | A commit that waits between the last check of its participants and its record ends after an abandonment | Reading | Not attempted |
 | `confirm-recovery` speaks of other pairs, and asks for `promote`, in a database with one active pair | An independent tester (a model) | Not attempted. `promote` works. |
+| [A needless 08007](bugs/drain-fails-a-request-with-an-earlier-commit.md) for a reply that the gateway reads after a drain | Reading | Not attempted: the directory would need a new field. |
 | A query in a transaction block gets 0A000 while its view's key changes | 75 replacements a second | It is a race. |
 | `OPERATOR(missing.=) ANY` [uses the built-in operator](bugs/qualified-any-uses-builtin-operator.md); DDL in a trigger succeeds in some cases where PostgreSQL gives 55006; `'PST DST 2020-07-02'` is accepted | Independent testers (models) | Not attempted |
 | The scan for [setting names](bugs/routine-hides-setting-name.md) misses a wrongly `IMMUTABLE` routine, and one behind a cast, an operator or a domain | Reading | Not attempted |
@@ -78,11 +79,12 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 
 - At 7369a57d, an independent tester's (a model's) checker found no violation in five recorded histories with 620,000 statements, 52,000 commits and 220 faults, one of them on three pairs, with a slot, an archive and DDL beside the load.
   It covers 24 of 125 promises whole and 59 in part, and is not in this repository. It leaves out TLS, subscriptions, sites, forced promotion, upgrades and most limits, which other testers tried without a record.
-- PEAKLINE
-- SEEDLINE
+- At 6507c513, `bench/peak --fault kill pause` lost and refused nothing in 90 s, with stalls of 43 and 234 ms for the faults, and one of 240 ms without a fault.
+  `check_promises.py remote` recorded 50,550 commits on that pair through both takeovers, and all its checks passed. Its table `tickets` had to be renamed for that.
+- At dbb795d7, 1,500 new simulator seeds in 15 scenarios passed. About one in 3,000 of `overlapping` reports [an open bug](bugs/removed-witness-needs-confirmation.md).
 - [64 pairs on separate machines](where-the-time-goes.md) ran only at 9d83aa21. No tester has tried S3, or the replacement of nodes from a pool, since 9ffa87a3. Most mutations have not run since 38efb546.
 - [Both sanitizers](fuzzing-and-sanitizers.md#the-whole-suite-under-load) found no defect in their latest runs, but neither ran whole on the latest commit, and tests fail under both.
 - Independent testers (models) tried the fixes in groups, and about 70 of their finds were regressions of those fixes. The latest testers still found some, so more are likely.
-  These have had no tester: de370792, and UNTESTED. beb262d9, 8ec30234, aee48911 and 58177695 were only read. The tests of dffa3142, f8066498, 4c4374b5, 58177695 and several of 736f3ae8 were not run without their fixes.
+  de370792 has had no tester, and the fixes from 7a3f3492 on had one for about 10 minutes. beb262d9, 8ec30234, aee48911 and 58177695 were only read. The tests of dffa3142, f8066498, 4c4374b5, 58177695 and several of 736f3ae8 were not run without their fixes.
 - At a load average of 130 to 155, nine fault tests exceeded the 3 s or 5 s bound, eight of them within the same 20 s. Whether anything but the overload contributed was not examined.
 - Of the limits that the manual states in place of a promise, only those added between 38efb546 and 9ffa87a3 [have been reviewed](loosened-checks.md).
