@@ -94,4 +94,4 @@ A TSan build of 20b2a0e6 ran ctest and all of pytest except the long fault cases
 
 ASan with UBSan ran nearly the whole suite at 4cfd9642 and de370792, and found [two](bugs/two-classes-with-one-name.md) [bugs](bugs/offset-of-null-batch.md). Eight tests failed without a report; six of them were repeated, and passed.
 In `test_waiters_beyond_the_address_space_limit_fail`, ASan itself runs out of address space.
-At 7369a57d, `tests/distributed`, `tests/sql` and `tests/logical` ran under it again: 1,830 passed, none failed, and there was no report.
+At 280c4608, `tests/distributed`, `tests/sql` and `tests/logical` ran under it again: 1,830 passed, none failed, and there was no report.

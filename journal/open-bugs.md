@@ -56,8 +56,8 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 | `confirm-recovery` speaks of other pairs, and asks for `promote`, in a database with one active pair | An independent tester (a model) | Not attempted. `promote` works. |
 | [A needless 08007](bugs/drain-fails-a-request-with-an-earlier-commit.md) for a reply that the gateway reads after a drain | Reading | Not attempted: the directory would need a new field. |
 | A query in a transaction block gets 0A000 while its view's key changes | 75 replacements a second | It is a race. |
-| `OPERATOR(missing.=) ANY` [uses the built-in operator](bugs/qualified-any-uses-builtin-operator.md); DDL in a trigger succeeds in some cases where PostgreSQL gives 55006; `'PST DST 2020-07-02'` is accepted | Independent testers (models) | Not attempted |
-| The scan for [setting names](bugs/routine-hides-setting-name.md) misses a wrongly `IMMUTABLE` routine, and one behind a cast, an operator or a domain | Reading | Not attempted |
+| `OPERATOR(missing.=) ANY` [uses the built-in operator](bugs/qualified-any-uses-builtin-operator.md); DDL in a trigger succeeds in some cases where PostgreSQL gives 55006; `'PST DST 2020-07-02'` is accepted; `'a' OPERATOR(public.=) 'A'` ignores `citext` | Independent testers (models) | Not attempted |
+| The scan for [setting names](bugs/routine-hides-setting-name.md) misses a wrongly `IMMUTABLE` routine, one behind a cast, an operator or a domain, and `set_config` in a policy, a default or a domain's constraint | Reading | Not attempted |
 | A subscription scans a table without a key for each change | 6 ms a row in 60,000 rows, and 0.2 ms with the search condition repeated outside the `ctid` test | It would be a speed target. |
 | Creating many partitions, and appending to an array in a record's field, take quadratic time | Reading | It would be a speed target. |
 
@@ -73,7 +73,7 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 - After an upgrade, a polymorphic partition key over a domain keeps its old meaning, so its dump may not load.
 - By reading, sequence values of 0.3.0 have no bounds after an abandonment.
 - With several nodes' WAL damaged at different positions, a data copy seemed to discard a slot's last intact copy. A standby with a much smaller disk than its primary reached 0 free bytes through prepared locks, and survived.
-- Under wide bulk writes, a slot of 256 MB came within 16 MB of its loss. An autocommit `count(*)` got 40P01 after a pair's removal. After an upgrade, an unchanged view with `lag` on a domain gave 42P16.
+- Under wide bulk writes, a slot of 256 MB came within 16 MB of its loss. An autocommit `count(*)` got 40P01 after a pair's removal. One abandonment took 16.6 s beside a takeover of the first pair. After an upgrade, an unchanged view with `lag` on a domain gave 42P16.
 
 ## What has been checked, and what has not
 
@@ -85,6 +85,6 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 - [64 pairs on separate machines](where-the-time-goes.md) ran only at 9d83aa21. No tester has tried S3, or the replacement of nodes from a pool, since 9ffa87a3. Most mutations have not run since 38efb546.
 - [Both sanitizers](fuzzing-and-sanitizers.md#the-whole-suite-under-load) found no defect in their latest runs, but neither ran whole on the latest commit, and tests fail under both.
 - Independent testers (models) tried the fixes in groups, and about 70 of their finds were regressions of those fixes. The latest testers still found some, so more are likely.
-  de370792 has had no tester, and the fixes from 7a3f3492 on had one for about 10 minutes. beb262d9, 8ec30234, aee48911 and 58177695 were only read. The tests of dffa3142, f8066498, 4c4374b5, 58177695 and several of 736f3ae8 were not run without their fixes.
+  de370792 has had no tester, and no fix from 7a3f3492 on has had one for over 15 minutes. beb262d9, 8ec30234, aee48911 and 58177695 were only read. The tests of dffa3142, f8066498, 4c4374b5, 58177695 and several of 736f3ae8 were not run without their fixes.
 - At a load average of 130 to 155, nine fault tests exceeded the 3 s or 5 s bound, eight of them within the same 20 s. Whether anything but the overload contributed was not examined.
 - Of the limits that the manual states in place of a promise, only those added between 38efb546 and 9ffa87a3 [have been reviewed](loosened-checks.md).

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model).
 
-**How it showed.** A transaction that was open at the end of `CREATE INDEX CONCURRENTLY` got 54001 if the index called an SQL function, or a false 23505 if another index did. A `STABLE` function in its cursor saw later writes. Its statements took quadratic time: 69 s for 8,000 rows with a trigger. The fixer's test also showed that its `CREATE TABLE AS` missed its own rows.
+**How it showed.** A transaction that was open at the end of `CREATE INDEX CONCURRENTLY` got 54001 if the index called an SQL function, or a false 23505 if another index did. A `STABLE` function in its cursor saw later writes. Its statements took quadratic time: 69 s for 8,000 rows with a trigger. The fix's test also showed that its `CREATE TABLE AS` missed its own rows.
 
 **Cause.** Every plan with table locks, and every nested one without, visited all writes of the transaction and started a new command. The flag that was to end that was always cleared before it was read. `CREATE TABLE AS` never caught up.
 

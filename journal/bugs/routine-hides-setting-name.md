@@ -9,8 +9,10 @@
 **Fix.** Only a literal argument of `current_setting` or `set_config` is a known name. A computed one counts as every setting, as does a routine with a stored body, another routine's name, a relation, `SET`, `RESET`, `SHOW` or `EXECUTE`.
 If the reads and the changes may then overlap, the pairs run in parallel. A trigger that only reads a setting no longer counts as changing it.
 
+A second tester (a model) then called `set_config` from a trigger's `WHEN` condition and from a CHECK constraint, which no routine's text shows. Such a call also counts as every setting now.
+
 **Cost.** In those cases a setting that the triggers change keeps one pair's value, as before that fix, even if the condition reads another.
 
 **Failed attempt.** Counting every trigger function of the database let an unused one prevent the sequential write. Now only the table's own count, unless it is partitioned or a foreign key references it.
 
-**Test.** `test_value_that_is_read_once_precedes_triggers_if_its_name_is_hidden` in `tests/distributed/test_trigger_effects.py`.
+**Test.** `test_value_that_is_read_once_precedes_triggers_if_its_name_is_hidden` and `test_value_that_is_read_once_precedes_a_change_in_a_definition` in `tests/distributed/test_trigger_effects.py`.

@@ -412,3 +412,24 @@ def test_value_that_is_read_once_precedes_triggers_if_its_name_is_hidden(databas
         )
         create_trigger(connection, body)
         assert connection.execute(f"{KEYLESS_UPDATE} AND (SELECT {value}) = '0'").rowcount == 60
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "CREATE TRIGGER phase BEFORE UPDATE ON seats FOR EACH ROW WHEN ({call} = '1')"
+        " EXECUTE FUNCTION run_effect()",
+        "ALTER TABLE seats ADD CHECK ({call} || owner <> '')",
+    ],
+    ids=["trigger_condition", "check"],
+)
+def test_value_that_is_read_once_precedes_a_change_in_a_definition(database, definition):
+    with database.open_connection() as connection, connection.transaction(force_rollback=True):
+        create_trigger(connection, "NULL")
+        # Without any routine that changes a setting, the pairs would run in parallel.
+        connection.execute("CREATE PROCEDURE change_other() LANGUAGE sql AS 'SET app.other = 1'")
+        connection.execute(definition.format(call="set_config('app.phase', '1', false)"))
+        connection.execute("SET app.phase = 0")
+        assert (
+            connection.execute(f"{KEYLESS_UPDATE} AND (SELECT {READ_PHASE}) = '0'").rowcount == 60
+        )

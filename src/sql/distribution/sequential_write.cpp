@@ -11,6 +11,8 @@
 #include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/distribution_context.h"
 #include "sql/functions/routine_calls.h"
+#include "sql/resolved/tree_encoding.h"
+#include "sql/resolved/tree_walk.h"
 
 namespace holdfast::sql {
 namespace {
@@ -110,6 +112,31 @@ bool may_fire_routine(const TableDefinition& table, const RoutineDefinition& rou
          });
 }
 
+// Returns whether a CHECK constraint of `table`, or a condition of its triggers, calls set_config.
+bool calls_set_config(const TableDefinition& table) {
+  bool has_call = false;
+  const auto check_node = [&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
+    const auto* call = std::get_if<resolved::Call>(&node.node);
+    has_call |= call != nullptr && get_function(call->function_id).name == "set_config";
+  };
+  const auto check_expression = [&](const StoredExpression& expression) {
+    if (!expression.bytes.empty()) visit_nodes(*decode_expression(expression), {check_node});
+  };
+  for (const CheckDefinition& check : table.checks) check_expression(check.expression);
+  for (const TriggerDefinition& trigger : table.triggers) check_expression(trigger.condition);
+  return has_call;
+}
+
+// Like calls_set_config(), also for the partitions and the cascades of a write to `table`.
+bool may_call_set_config(const TableDefinition& table, ExecutionContext& context) {
+  if (table.referencing_foreign_keys.empty() && !table.is_partitioned())
+    return calls_set_config(table);
+  return std::ranges::any_of(CatalogReader(context).list_tables(), [&](const TablePtr& other) {
+    context.access.check_interrupts();
+    return calls_set_config(*other);
+  });
+}
+
 // Returns whether a routine that `plan` may run may change a setting that the statement reads only
 // once.
 bool may_change_initial_setting(const PreparedPlan& plan, std::span<const RoutinePtr> routines,
@@ -119,6 +146,7 @@ bool may_change_initial_setting(const PreparedPlan& plan, std::span<const Routin
                                    route.initial_setting_names.end());
   if (read_names.empty() && !route.has_initial_routine_call) return false;
   std::set<std::string> changed_names;
+  if (may_call_set_config(*route.written_table, context)) changed_names.insert(kAnySetting);
   for (const auto& [key, value] : plan.get_read_set().get_entries()) {
     if (get_key_kind(key) != CatalogKeyKind::kRoutine || !value) continue;
     const auto routine = decode_catalog_entry<RoutineDefinition>(*value);
