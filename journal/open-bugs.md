@@ -21,7 +21,7 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 | A leading U+FEFF in CSV; `pg_xact_status` with a wrong clock | [The bytes](bugs/copy-drops-leading-byte-order-mark.md) and [the inputs](bugs/transaction-ids-repeat-with-wrong-clock.md) equal those of the valid case. |
 | Timing reveals rows that a view hides | No attempt |
 | Surplus locks of `SKIP LOCKED` across pairs | [Three attempts](bugs/skip-locked-locks-each-pair.md) each gave another wrong answer. |
-| Settings in the triggers of a write without a shard key | [Running the pairs in turn](bugs/parallel-triggers-lose-setting-changes.md) fixed the plain case, after three rounds of regressions. [A hidden name](bugs/routine-hides-setting-name.md) falls back to the old behaviour. |
+| Settings in the triggers of a write without a shard key | [Running the pairs in turn](bugs/parallel-triggers-lose-setting-changes.md) fixed the plain case, after three rounds of regressions. [A hidden name](bugs/routine-hides-setting-name.md) falls back to the old behaviour. So do an unrelated CHECK and an operator, which had no attempt. |
 | A routine in a fragment reads an outdated setting | [`current_setting` is fixed](bugs/fragments-read-settings-indirectly.md). Implicit reads had no attempt. |
 | `last_value` after an isolated pair's promotion | [Waiting for another pair](bugs/lost-commits-repeat-sequence-values.md) blocked `nextval` while that was down. |
 | Pairs that 0.3.0 promoted or restored differ | [Comparing them](bugs/released-pair-is-never-compared.md) refused statements in a correct database, and skipped sequence values. |

@@ -13,6 +13,10 @@ A second tester (a model) then called `set_config` from a trigger's `WHEN` condi
 
 **Cost.** In those cases a setting that the triggers change keeps one pair's value, as before that fix, even if the condition reads another.
 
+**Still open.** A third tester (a model) found two needless returns to the parallel write, in which a trigger that numbers rows stores duplicates. A `set_config` with another literal name in a CHECK causes it, on any table if the written one is partitioned or referenced.
+That is a regression of 6418a7e9, which is kept because the skipped rows were worse. So does any user-defined operator, probably because its name has no word, and so matches every body.
+Neither had an attempt: collect the literal names, and search a body for an operator's symbol. `test_trigger_counts_all_rows_beside_an_unrelated_definition` has both as expected failures.
+
 **Failed attempt.** Counting every trigger function of the database let an unused one prevent the sequential write. Now only the table's own count, unless it is partitioned or a foreign key references it.
 
 **Test.** `test_value_that_is_read_once_precedes_triggers_if_its_name_is_hidden` and `test_value_that_is_read_once_precedes_a_change_in_a_definition` in `tests/distributed/test_trigger_effects.py`.

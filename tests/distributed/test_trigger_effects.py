@@ -433,3 +433,34 @@ def test_value_that_is_read_once_precedes_a_change_in_a_definition(database, def
         assert (
             connection.execute(f"{KEYLESS_UPDATE} AND (SELECT {READ_PHASE}) = '0'").rowcount == 60
         )
+
+
+NEEDLESS_PARALLELISM = pytest.mark.xfail(
+    raises=AssertionError, reason="the definition counts as a change of every setting"
+)
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        pytest.param("SELECT", id="none"),
+        pytest.param(
+            "ALTER TABLE seats ADD CHECK (set_config('app.other', '1', false) || owner <> '')",
+            marks=NEEDLESS_PARALLELISM,
+            id="check",
+        ),
+        pytest.param(
+            """CREATE FUNCTION is_equal(int, int) RETURNS bool LANGUAGE sql AS 'SELECT $1 = $2';
+            CREATE OPERATOR === (LEFTARG = int, RIGHTARG = int, FUNCTION = is_equal)""",
+            marks=NEEDLESS_PARALLELISM,
+            id="operator",
+        ),
+    ],
+)
+def test_trigger_counts_all_rows_beside_an_unrelated_definition(database, definition):
+    next_count = "(current_setting('app.count')::int + 1)::text"
+    with database.open_connection() as connection, connection.transaction(force_rollback=True):
+        create_trigger(connection, f"PERFORM set_config('app.count', {next_count}, false)")
+        connection.execute(f"{definition}; SET app.count = 0; SET app.phase = 0", prepare=False)
+        connection.execute(f"{KEYLESS_UPDATE} AND {READ_PHASE} = '0'")
+        assert query_value(connection, "SHOW app.count") == "60"
