@@ -10,6 +10,7 @@
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/distribution/initial_reads.h"
 #include "sql/functions/routine_calls.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"

@@ -14,15 +14,9 @@
 #include <span>
 #include <string>
 
-#include "sql/binder/bound_query.h"
 #include "sql/cache/plan_cache.h"
 
 namespace holdfast::sql {
-
-// Adds to `route` what the write `statement` may read only once, before its first row, as in a
-// subquery or an index bound. If the row phase may change such a setting, a later pair would read
-// the changed value, so the write is not sequential.
-void find_initial_reads(BoundStatement& statement, StatementRoute& route);
 
 // For the origin. Makes the write `plan` sequential if it needs that.
 void choose_write_order(const PreparedPlan& plan, ExecutionContext& context);
